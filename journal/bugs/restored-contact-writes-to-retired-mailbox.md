@@ -9,6 +9,6 @@
   bit for "my backup lacks this route" would relate two identities by the time of a backup. Keeping every message `pending` until the contact answers never ends for a tip line.
 - **Cost:** About 15 tokens a year per moved contact that is silent, which learns each time that the owner is online. A thief with the device key of an old backup can get the
   messages that a restored contact has written before any acknowledgement, by moving it.
-- **Limits:** The messages are up to four weeks late. If either end is offline for over a week at that time, they can end as `former_mailbox`, and need a `resend`. A move that
+- **Limits:** The messages are up to four weeks late. If either end is offline for over a week at that time, they can end as `former_mailbox`, and need a `resend`, as does one that was pending in the backup. A move that
   was acknowledged under 0.4.0 is covered from the contact's next envelope on.
 - **Tests:** `a_contact_that_is_restored_to_before_a_move_reaches_the_new_mailbox`, `only_a_moved_contact_that_is_silent_and_unblocked_is_sent_the_route_again`.

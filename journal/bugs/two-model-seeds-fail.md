@@ -14,3 +14,7 @@
   due. Test: `an_administrator_that_is_restored_during_its_block_learns_the_leave_at_the_unblock`.
 - **Seeds 8688 and 8814:** A redacted entry gave a contact a later certificate and no route, so it was no longer listed as revoked, although both ends needed to exchange links.
   Such an entry now changes no existing contact's state.
+- **Seed 9235:** A held copy got a new id when its recipient was removed and added again, so a restored sender and its lost device each delivered one. It now keeps its id.
+  Test: `a_restored_copy_is_no_duplicate_for_a_member_that_was_added_again`.
+- **Runs:** Seeds 0 to 1,199 and 2,200 to 9,999 ran once, on successive builds while these fixes landed. Seeds 2597 and 2840 passed with the fixes of 1195 and 776. Seed 5034, whose group
+  probe reached a member too many, passed after [redacted routes](../listed-routes.md#redacted-routes) and was not traced. No build has run all 10,000.

@@ -56,7 +56,10 @@ pub(crate) fn list_unsent_chunks(
     version: PeerVersion,
 ) -> Result<(Vec<u32>, Vec<u32>), StoreError> {
     let (mut unsent_indexes, mut old_chunks) = (Vec::new(), Vec::new());
-    for index in 0..chunk_count {
+    // A recipient that has confirmed the whole file needs no chunk, whichever mailbox it has now.
+    let is_confirmed = SentMessage::load(transaction, seed.derive_id())?.is_some_and(|message| message.is_confirmed())
+        && list_unconfirmed_chunks(transaction, seed.derive_id())?.is_empty();
+    for index in (0..chunk_count).filter(|_| !is_confirmed) {
         match SentMessage::load(transaction, seed.derive_chunk_seed(index).derive_id())? {
             None => unsent_indexes.push(index),
             Some(chunk) => match compute_chunk_state(router, &chunk, version) {

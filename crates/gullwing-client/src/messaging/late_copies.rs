@@ -11,7 +11,7 @@ use gullwing_protocol::time::Timestamp;
 use rand::RngExt as _;
 
 use super::members::{has_ended_membership, list_writable_members};
-use super::outbox::{OutboxRecord, Payload};
+use super::outbox::{OutboxRecord, Payload, withdraw_message};
 use super::sent_messages::build_delivery_event;
 use super::submission::assign_position;
 use crate::ClientError;
@@ -121,14 +121,15 @@ pub(crate) fn queue_late_copies(
             Err(_) => return Ok(()),
             Ok(members) => members,
         };
-        let (mut conversation_ids, mut first_copy) = (Vec::new(), None);
+        let (mut conversation_ids, mut unsent_copies, mut first_copy) = (Vec::new(), Vec::new(), None);
         // Without a save, the message counts as written now. The other copy of a restored store may have saved it.
         let mut may_be_saved = !UNRESTORED_IDS.contains(transaction, &entry_id)?;
         for id in unlisted::list_child_ids(transaction, entry_id)? {
             if let Some((sent, copy)) = SentMessage::load(transaction, id)?.zip(UnlistedMessage::load(transaction, id)?)
             {
-                if sent.last_save.is_some() || !has_ended_membership(transaction, id)? {
-                    conversation_ids.push(sent.conversation_id);
+                match sent.last_save.is_some() || !has_ended_membership(transaction, id)? {
+                    true => conversation_ids.push(sent.conversation_id),
+                    false => unsent_copies.push(sent.clone()),
                 }
                 may_be_saved |= sent.last_save.is_some();
                 // Only a seal corrects a timestamp.
@@ -147,13 +148,12 @@ pub(crate) fn queue_late_copies(
             if may_be_saved && message.invitations.get(&membership_id).is_some_and(|time| *time > timestamp) {
                 continue;
             }
-            // The recipient may have another membership by the time that a restored backup sends the copy again.
+            // The copy for an ended membership keeps its id, which another copy of this store may have sent.
+            let unsent_copy = unsent_copies.iter().find(|copy| copy.conversation_id == conversation_id);
             let key = (message.seed, contact.list_senders().last());
-            let mut seed = MessageSeed(compute_truncated_hash("gullwing/v5/late-copy-seed", &key));
-            // That id may belong to the unsaved copy for an ended membership.
-            if SentMessage::load(transaction, seed.derive_id())?.is_some() {
-                seed = MessageSeed(compute_truncated_hash("gullwing/v5/renewed-copy-seed", &(key, membership_id)));
-            }
+            let seed = MessageSeed(compute_truncated_hash("gullwing/v5/late-copy-seed", &key));
+            let seed = unsent_copy.and_then(|copy| copy.seed).unwrap_or(seed);
+            withdraw_message(transaction, seed.derive_id())?;
             let (id, audience) =
                 (seed.derive_id(), Some(Audience { group_id: group.id, membership_id: Some(membership_id) }));
             UnlistedMessage { timestamp, audience, source: BodySource::Copy(entry_id) }.save(transaction, id)?;

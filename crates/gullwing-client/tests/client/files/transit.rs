@@ -153,22 +153,25 @@ async fn a_resumed_file_is_deliverable_for_the_whole_retention_after_its_save() 
 
 #[tokio::test(start_paused = true)]
 async fn a_file_that_needs_more_than_a_day_arrives_and_is_saved_at_its_confirmation() {
-    let (network, alice, bob) = create_mutual_contacts();
-    let file = build_file(8 * CHUNK_LENGTH);
-    let id = interrupt_send(&network, &alice, &file, Duration::from_secs(5)).await;
-    for _ in 0..6 {
-        skip_days(&network, 1).await;
-        refill_tokens(&network, &alice, 140);
-        network.lock().faults.byte_duration = Duration::from_micros(20);
-        timeout(Duration::from_secs(7), alice.retry_outbox(TIMEOUT)).await.ok();
-        alice.suspend();
+    for has_moved in [false, true] {
+        let (network, alice, bob) = create_mutual_contacts();
+        let file = build_file(8 * CHUNK_LENGTH);
+        let id = interrupt_send(&network, &alice, &file, Duration::from_secs(5)).await;
+        for _ in 0..6 {
+            skip_days(&network, 1).await;
+            refill_tokens(&network, &alice, 140);
+            network.lock().faults.byte_duration = Duration::from_micros(20);
+            timeout(Duration::from_secs(7), alice.retry_outbox(TIMEOUT)).await.ok();
+            alice.suspend();
+        }
+        network.lock().faults.byte_duration = Duration::ZERO;
+        bob.run_poll(Full).await;
+        assert!(get_last_message(&alice).is_pending && bob.read_file(id).unwrap() == file.content);
+        has_moved.then(|| bob.create_mailbox("new").and_then(|_| bob.move_contact("alice", "new")).unwrap());
+        assert_eq!(query_delivery(&network, [&alice, &bob], id).await, DeliveryState::Confirmed);
+        alice.retry_outbox(TIMEOUT).await.unwrap();
+        assert_eq!(alice.list_outbox().unwrap(), [], "has_moved={has_moved}");
     }
-    network.lock().faults.byte_duration = Duration::ZERO;
-    bob.run_poll(Full).await;
-    assert!(get_last_message(&alice).is_pending && bob.read_file(id).unwrap() == file.content);
-    assert_eq!(query_delivery(&network, [&alice, &bob], id).await, DeliveryState::Confirmed);
-    alice.retry_outbox(TIMEOUT).await.unwrap();
-    assert_eq!(alice.list_outbox().unwrap(), []);
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use super::scenario::Step;
 use crate::consent::{knows_mailbox, restore_backup};
 use crate::convergence::used_routes::{exchange_automatic_messages, refill_tokens};
 use crate::group_delivery::restore_envelopes;
-use crate::groups::{create_team, create_users, get_code, get_state, poll_users};
+use crate::groups::{create_team, create_users, get_code, get_state, list_team_texts, poll_users, write_to_team};
 use crate::moves::{get_contact, retire_mailbox, send_delayed_messages, take_envelopes};
 use crate::network::TestNetwork;
 use crate::user::{TIMEOUT, User};
@@ -245,4 +245,23 @@ async fn an_administrator_that_is_restored_during_its_block_learns_the_leave_at_
     carol.unblock_contact("gusta").unwrap();
     exchange_automatic_messages(&network, &[&carol, &gusta]).await;
     assert_eq!(crate::groups::list_members(&gusta), ["bob"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_copy_is_no_duplicate_for_a_member_that_was_added_again() {
+    let network = TestNetwork::new();
+    let [gusta, bob, first_device] = create_team(&network).await;
+    let lost_device = restore_backup(&first_device, 20);
+    assert_eq!(write_to_team(&lost_device, "text").await, 1);
+    let backup = lost_device.copy_identity(21);
+    exchange_automatic_messages(&network, &[&lost_device, &gusta, &bob]).await;
+    assert_eq!(list_team_texts(&bob), ["text"]);
+    gusta.remove_group_member("team", "bob", TIMEOUT).await.unwrap();
+    gusta.add_group_member("team", "bob", TIMEOUT).await.unwrap();
+    crate::group_delivery::accept_invitation(&bob).await;
+    exchange_automatic_messages(&network, &[&gusta, &bob, &lost_device]).await;
+    let carol = restore_backup(&backup, 22);
+    exchange_automatic_messages(&network, &[&carol, &gusta, &bob]).await;
+    assert_eq!(list_team_texts(&bob), ["text"], "the text is shown twice");
+    assert_eq!(carol.list_outbox().unwrap(), []);
 }

@@ -190,6 +190,7 @@ async fn the_message_of_a_copy_is_flagged_for_a_member_that_gets_no_statement() 
     for order in (0..2).permutations(2) {
         let network = TestNetwork::new();
         let [gusta, bob, carol] = create_team(&network).await;
+        write_to_team(&bob, "before the copy").await;
         let copy = bob.copy_without_tokens(20);
         copy.mint_tokens(4);
         write_to_team(&copy, "forged").await;
