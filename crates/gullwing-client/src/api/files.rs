@@ -179,8 +179,8 @@ impl Client {
         let first_count = token_count.min(self.count_tokens()? + FIRST_REDEMPTION_COUNT);
         let mut result = if find_shortage()?.is_none() { prefetch_tokens(first_count).await } else { None };
         // A stored quota may precede a refill, or be only the rest of a day's allowance. The issuers tell, and a request for
-        // the whole file redeems nothing unless it is covered.
-        if find_shortage()?.is_some() {
+        // the whole file redeems nothing unless it is covered. A bound covers it only once its tokens are drawn.
+        if find_shortage()?.is_some() || (matches!(result, Some(Ok(()))) && self.wallet().has_bounded_quota()?) {
             result = prefetch_tokens(token_count).await;
         }
         let error = match (find_shortage()?, result) {

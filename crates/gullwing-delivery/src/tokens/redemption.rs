@@ -86,6 +86,11 @@ pub(super) async fn retry_during_overload<T, F: Future<Output = Result<T, TokenE
 }
 
 impl TokenWallet {
+    /// Returns whether a stored voucher's quota may exceed the true one, because its issuer has reported only a bound.
+    pub fn has_bounded_quota(&self) -> Result<bool, StoreError> {
+        self.store.read(|transaction| Ok(DRAWN_COUNTS.count(transaction)? > 0))
+    }
+
     /// Completes the batches that an earlier redemption of `voucher` left, and returns its remaining quota.
     pub(super) async fn fetch_quota(&self, voucher: Voucher) -> Result<u64, TokenError> {
         let mut batches = self.store.read(|transaction| BATCHES.list(transaction))?;

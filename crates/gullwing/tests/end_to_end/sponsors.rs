@@ -271,3 +271,23 @@ fn reports_no_paid_transfer_as_rejected_when_a_later_one_follows_at_once() {
         assert!(output.status.success() == is_paid || is_reported_unknown, "is_paid={is_paid}: {output:?}");
     }
 }
+
+#[test]
+fn a_file_that_exceeds_only_the_concealed_rest_of_a_voucher_spends_nothing() {
+    let network = TestNetwork::start(&["--epoch-seconds", "1200"]);
+    let voucher = network.create_voucher(400);
+    let [alice, carol] = ["alice", "carol"].map(|name| network.create_client_with_options(name, &[]));
+    alice.run_command(&["voucher", "add", &voucher]);
+    alice.run_command(&["invite", "--single-use", "--name", "dave", "--voucher", &voucher]);
+    carol.run_command(&["voucher", "add", &voucher]);
+    alice.add_contact(&carol);
+    let count_tokens = || {
+        let remaining_count = run_issuer_command(&network, &["vouchers", &voucher])["remaining_count"].as_u64();
+        alice.run_command(&["status"])[0]["token_count"].as_u64().unwrap() + remaining_count.unwrap()
+    };
+    let (token_count, path) = (count_tokens(), network.path().join("file"));
+    std::fs::write(&path, vec![7; (token_count as usize + 3) << 10]).unwrap();
+    let output = alice.get_output(&["send", "carol", "--file", path.to_str().unwrap()]);
+    assert_eq!((output.status.code(), count_tokens()), (Some(1), token_count), "{output:?}");
+    alice.send_text("carol", "a text is still affordable");
+}
