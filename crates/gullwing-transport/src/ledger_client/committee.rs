@@ -17,7 +17,7 @@ use rand::seq::SliceRandom as _;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::connection::ValidatorConnection;
+use super::connection::{UploadLock, ValidatorConnection};
 use crate::directory_download::download_from_relay;
 use crate::link::{LinkProtocol, Network};
 
@@ -42,6 +42,7 @@ pub(super) struct KnownCommittee {
     clock: Arc<dyn Clock>,
     pub(super) directory: parking_lot::Mutex<Arc<DirectoryView>>,
     pub(super) connections: watch::Sender<Connections>,
+    upload_lock: UploadLock,
     /// The earliest time of the next search. Locked during a search.
     next_search: tokio::sync::Mutex<Instant>,
     search_backoff: parking_lot::Mutex<Backoff>,
@@ -60,6 +61,7 @@ impl KnownCommittee {
             clock,
             directory: Arc::clone(&directory).into(),
             connections: watch::Sender::default(),
+            upload_lock: UploadLock::default(),
             next_search: Instant::now().into(),
             search_backoff: SEARCH_BACKOFF.into(),
             search_rng: StdRng::seed_from_u64(search_seed).into(),
@@ -107,7 +109,10 @@ impl KnownCommittee {
         if current.iter().map(|connection| connection.entry()).ne(directory.validators()) {
             let connections = directory.validators().iter().map(|entry| {
                 let existing = current.iter().find(|connection| connection.entry() == entry).cloned();
-                existing.unwrap_or_else(|| Arc::new(ValidatorConnection::new(entry.clone(), Arc::clone(&self.network))))
+                existing.unwrap_or_else(|| {
+                    let connection = ValidatorConnection::new(entry.clone(), Arc::clone(&self.network));
+                    Arc::new(connection.with_upload_lock(Arc::clone(&self.upload_lock)))
+                })
             });
             self.connections.send_replace(connections.collect());
         }

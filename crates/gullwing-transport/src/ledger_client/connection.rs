@@ -12,7 +12,7 @@ use gullwing_ledger::api::{Frame, LINK_IDLE_TIMEOUT, MAX_CONCURRENT_REQUESTS, Re
 use gullwing_protocol::genesis::ValidatorEntry;
 use gullwing_protocol::hash::encode_value;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{MutexGuard, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,7 +27,12 @@ const FAILURE_PENALTY: Duration = Duration::from_secs(30);
 const LIVENESS_CHECK_DELAY: Duration = Duration::from_secs(1);
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(4);
 /// The slowest upload, in bytes per second, for which a liveness check allows.
-const MIN_UPLOAD_RATE: u64 = 32 << 10;
+const MIN_UPLOAD_RATE: u64 = 4 << 10;
+/// A submission of this many bytes is an upload, and holds the [`UploadLock`] until it has arrived.
+const MIN_UPLOAD_LENGTH: usize = 16 << 10;
+
+/// Serializes a node's uploads to all validators. They share its uplink, and each timeout assumes the whole rate.
+pub(super) type UploadLock = Arc<tokio::sync::Mutex<()>>;
 
 /// At most one link to one validator, opened on demand.
 pub struct ValidatorConnection {
@@ -37,6 +42,7 @@ pub struct ValidatorConnection {
     /// Locked while connecting, so that concurrent requests share one link.
     session: tokio::sync::Mutex<Option<Arc<Session>>>,
     failed_at: Mutex<Option<Instant>>,
+    upload_lock: UploadLock,
 }
 
 impl ValidatorConnection {
@@ -48,7 +54,12 @@ impl ValidatorConnection {
             session: tokio::sync::Mutex::default(),
             failed_at: Mutex::default(),
             connect_timeout: CONNECT_TIMEOUT,
+            upload_lock: UploadLock::default(),
         }
+    }
+
+    pub(super) fn with_upload_lock(self, upload_lock: UploadLock) -> Self {
+        Self { upload_lock, ..self }
     }
 
     /// Replaces the timeout of a new link, whose default suits a node without a proxy.
@@ -80,14 +91,18 @@ impl ValidatorConnection {
         self.failed_at.lock().is_some_and(|time| time.elapsed() < duration)
     }
 
-    /// Connects if necessary, and then waits up to `timeout` for the response, which is not verified.
+    /// Waits for earlier uploads if `request` is one, connects if necessary, and then waits up to `timeout` for the
+    /// response, which is not verified.
     pub async fn send_request(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
         let result = async {
             if !self.is_connected() {
                 tokio::time::timeout(LOOKUP_TIMEOUT, self.network.prefetch_address(&self.entry.address)).await??;
             }
+            let is_upload =
+                matches!(request, Request::Submit(_)) && borsh::object_length(request)? >= MIN_UPLOAD_LENGTH;
+            let upload_guard = if is_upload { Some(self.upload_lock.lock().await) } else { None };
             let session = tokio::time::timeout(self.connect_timeout, self.open_session()).await??;
-            session.send_request(request, timeout).await
+            session.send_request(request, timeout, upload_guard).await
         }
         .await;
         *self.failed_at.lock() = result.is_err().then(Instant::now);
@@ -106,7 +121,8 @@ impl ValidatorConnection {
 }
 
 struct PendingRequest {
-    frame_length: u64,
+    /// The length of its frame, or zero once the response to a later request shows that it has arrived.
+    queued_length: u64,
     response: oneshot::Sender<Response>,
 }
 
@@ -153,13 +169,22 @@ impl Session {
         !self.frames.is_closed() && *self.expires_at.lock() > Some(Instant::now())
     }
 
-    async fn send_request(&self, request: &Request, timeout: Duration) -> io::Result<Response> {
+    async fn send_request(
+        &self,
+        request: &Request,
+        timeout: Duration,
+        upload_guard: Option<MutexGuard<'_, ()>>,
+    ) -> io::Result<Response> {
         let exchange = async {
             let _slot = self.request_slots.acquire().await;
+            if upload_guard.is_some() {
+                // Behind the upload, a ping would take much longer to detect a dead link.
+                self.send_ping().await?;
+            }
             tokio::select! {
                 biased;
                 result = self.exchange_frames(request) => result,
-                Err(error) = self.check_liveness(), if matches!(request, Request::Submit(_)) => Err(error),
+                Err(error) = self.check_liveness(upload_guard), if matches!(request, Request::Submit(_)) => Err(error),
             }
         };
         let result = tokio::time::timeout(timeout, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
@@ -167,9 +192,17 @@ impl Session {
         result
     }
 
-    async fn check_liveness(&self) -> io::Result<Response> {
+    /// Checks the link after a submission, and releases `upload_guard` once that has arrived.
+    async fn check_liveness(&self, upload_guard: Option<MutexGuard<'_, ()>>) -> io::Result<Response> {
+        if let Some(_upload_guard) = upload_guard {
+            self.send_ping().await?;
+        }
         tokio::time::sleep(LIVENESS_CHECK_DELAY).await;
-        let queued_length: u64 = self.pending_requests.lock().values().map(|request| request.frame_length).sum();
+        self.send_ping().await
+    }
+
+    async fn send_ping(&self) -> io::Result<Response> {
+        let queued_length: u64 = self.pending_requests.lock().values().map(|request| request.queued_length).sum();
         let timeout = LIVENESS_TIMEOUT + Duration::from_secs(queued_length / MIN_UPLOAD_RATE);
         tokio::time::timeout(timeout, self.exchange_frames(&Request::Ping)).await?
     }
@@ -181,7 +214,7 @@ impl Session {
         {
             let mut pending_requests = self.pending_requests.lock();
             pending_requests.retain(|_, request| !request.response.is_closed());
-            pending_requests.insert(request_id, PendingRequest { frame_length: frame.len() as u64, response });
+            pending_requests.insert(request_id, PendingRequest { queued_length: frame.len() as u64, response });
         }
         let _ = self.frames.send(frame.into()).await;
         tokio::select! {
@@ -195,7 +228,9 @@ impl Session {
 async fn route_responses(mut stream: FrameStream, pending_requests: Arc<PendingRequests>) -> io::Result<()> {
     while let Some(bytes) = stream.try_next().await? {
         let Frame { request_id, body } = borsh::from_slice(&bytes)?;
-        if let Some(request) = pending_requests.lock().remove(&request_id) {
+        let mut pending_requests = pending_requests.lock();
+        pending_requests.range_mut(..request_id).for_each(|(_, request)| request.queued_length = 0);
+        if let Some(request) = pending_requests.remove(&request_id) {
             let _ = request.response.send(body);
         }
     }

@@ -7,6 +7,7 @@ mod key_recovery;
 mod recovery;
 mod restart;
 mod revocations;
+mod uplinks;
 
 use gullwing_protocol::directory::{NodeDescriptor, OnionKey};
 use gullwing_protocol::genesis::{
