@@ -208,12 +208,12 @@ impl Context {
                 .copied()
                 .filter(can_dial)
                 .min_by_key(|&guard| match has_sample_failed {
-                    true => (get_refusal_rank(guard), true, self.get_rotation_rank(guard, &guards)),
-                    false => (
-                        get_refusal_rank(guard),
-                        self.links.has_recent_failure(guard, now),
-                        self.links.get_eviction_time(guard, now),
-                    ),
+                    true => (true, self.get_rotation_rank(guard, &guards)),
+                    // These take turns across queries, so that a failed guard does not get every dial of the budget.
+                    false if get_refusal_rank(guard).is_some() || self.links.has_recent_failure(guard, now) => {
+                        (true, self.links.get_dial_time(guard))
+                    }
+                    false => (false, self.links.get_eviction_time(guard, now)),
                 })
                 // A connected guard that has refused the client is asked again only after the others.
                 .filter(|&guard| open_link.is_none_or(|(_, rank)| get_refusal_rank(guard) < rank));
@@ -251,7 +251,15 @@ impl Context {
 
     /// Returns whether nearly all `guards` have failed, so that the device is probably offline or the network congested.
     fn has_sample_failed(&self, guards: &[RelayIndex]) -> bool {
-        let failed_count = guards.iter().filter_map(|&guard| self.links.get_failure_time(guard)).count();
+        // Its failure is recorded only when the link is no longer awaited, which can take a minute.
+        let has_timed_out = |link: &GuardLink| {
+            link.opened_at.is_none()
+                && self.now >= link.started_at + self.links.get_connection_timeout(link.id, self.now)
+        };
+        let has_failed = |&&guard: &&RelayIndex| {
+            self.links.get_failure_time(guard).is_some() || self.links.find_link(guard).is_some_and(has_timed_out)
+        };
+        let failed_count = guards.iter().filter(has_failed).count();
         failed_count >= SAMPLE_LENGTH.max(guards.len().saturating_sub(1))
     }
 
@@ -364,7 +372,9 @@ impl Context {
                 .saturating_pow(silent_count.saturating_sub(PRIMARY_GUARD_COUNT as u32))
                 .min(MAX_SILENCE_FACTOR),
         );
-        let mut hedge_time = latest_step_time + self.links.get_step_timeout(self.now) * factor;
+        let step_timeout = self.links.get_step_timeout(self.now);
+        let mut hedge_time =
+            latest_step_time + (step_timeout * factor).min(Timers::MAX_HEDGE_BACKOFF.max(step_timeout));
         // The backoff already limits a routine poll to three hellos.
         if query.priority != Priority::Background && awaited_links().count() >= PRIMARY_GUARD_COUNT {
             hedge_time = hedge_time.max(
@@ -417,6 +427,7 @@ impl Context {
     /// Removes the link without blaming its guard, and backs off unless another guard has admitted the client.
     pub fn handle_refused_connection(&mut self, plan: &LinkPlan, congestion: Congestion) {
         self.links.close_matching(|link| link.id == plan.id);
+        self.links.clear_failure(plan.guard);
         self.links.record_delay(plan.guard, plan.set, Timers::REFUSAL_DELAY, self.now);
         // The overload explains the guard's late datagrams, unless the network is known to block them.
         if !self.links.network.may_block_datagrams {

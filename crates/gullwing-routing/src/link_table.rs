@@ -37,7 +37,7 @@ const HANDSHAKE_DELAY_FACTOR: u32 = 4;
 #[derive(Default)]
 struct GuardHistory {
     dialed_at: Option<Instant>,
-    /// When its last link failed, unless one has opened since.
+    /// When its last link failed, unless the guard has responded to a dial since.
     failed_at: Option<Instant>,
     /// When it last closed the link of a follower early.
     evicted_at: Option<Instant>,
@@ -213,6 +213,11 @@ impl LinkTable {
 
     pub fn get_failure_time(&self, guard: RelayIndex) -> Option<Instant> {
         self.histories.get(&guard)?.failed_at
+    }
+
+    /// Records that `guard` has admitted or refused a connection.
+    pub fn clear_failure(&mut self, guard: RelayIndex) {
+        self.histories.entry(guard).and_modify(|history| history.failed_at = None);
     }
 
     pub fn has_recent_failure(&self, guard: RelayIndex, now: Instant) -> bool {
@@ -404,7 +409,7 @@ impl LinkTable {
         let Some(link) = self.get_link_mut(id) else { return };
         let guard = link.guard;
         link.opened_at = Some(now);
-        self.histories.entry(guard).and_modify(|history| history.failed_at = None);
+        self.clear_failure(guard);
         self.close_matching(|link| !link.is_selected && less_preferred.contains(&link.guard));
     }
 

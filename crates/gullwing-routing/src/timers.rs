@@ -24,6 +24,9 @@ impl Timers {
     pub const AWAITED_LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
     /// The longest timeout of a dial or a handshake. With its backoff, it leaves time for the fallback to TCP.
     pub const MAX_STEP_TIMEOUT: Duration = Duration::from_secs(2);
+    /// The longest backoff before the next guard is dialed. It ends within a query's timeout, and the retry budget
+    /// limits the rate.
+    pub const MAX_HEDGE_BACKOFF: Duration = Duration::from_secs(5);
     /// Without a recent round-trip time, only the primary guards are dialed for this long: the link may just be slow.
     pub const PRIMARY_GUARD_PERIOD: Duration = Duration::from_millis(750);
     /// A link that closes sooner after opening counts as a failure of its guard.

@@ -61,6 +61,7 @@ mod preparation;
 mod privacy;
 mod pseudonyms;
 mod receive;
+mod reconnection;
 mod recovery;
 mod recovery_order;
 mod retry_budget;
