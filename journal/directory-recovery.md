@@ -27,8 +27,7 @@ It now grows with the age of the directory.
 A process that stays up through a long outage has spent its budget, and gets eight dials every four minutes. Those include the
 mirrors. Without one, it needs about 12 minutes to find one of 15 relays among 360. An interrupted download starts again.
 
-That limit is still open (`a_device_that_has_polled_throughout_an_outage_finds_the_last_known_relay_at_once`). Three ways to save the budget were considered, and none was built:
+An explicit poll now has [its own budget](bugs/outage-spends-recovery-budget.md). Two other ways were considered:
 
-- A second budget for explicit polls. Failed routine polls are promoted to that priority, and would spend it too.
 - No charge for a dial without a route. A name with both address families reports that error too if its IPv4 port is closed, so the dials would be unbounded.
 - A second budget that a refused connection releases, since that shows the device to be online. It does not help if the former relays are silent.

@@ -93,6 +93,8 @@ pub(crate) struct Context {
     pub late_delivery: Option<(Epoch, Timestamp)>,
     /// The device time since which the dial budget has grown. At first it is so distant that there is no limit.
     pub dial_budget_start: Timestamp,
+    /// The device time of the last explicit poll that had a stale directory.
+    pub stale_poll_time: Timestamp,
     /// The device time at which a guard last sent its status while the directory was not stale.
     pub last_status_time: Option<Timestamp>,
     /// Sends wait for it, so it downloads nothing.
@@ -151,6 +153,15 @@ impl Context {
             self.dial_budget_start = self.device_time;
             self.recovery_task =
                 Some((self.start_task)(Task::RecoverDirectory(dial_count.try_into().unwrap_or(usize::MAX))));
+        }
+    }
+
+    /// Returns to the dial budget what was spent since the last such call, if the directory is stale.
+    pub fn restore_dial_budget(&mut self) {
+        if self.is_directory_stale() && self.recovery_task.is_none() {
+            let previous_time = std::mem::replace(&mut self.stale_poll_time, self.device_time);
+            let get_distance = |time: &Timestamp| time.0.abs_diff(self.device_time.0);
+            self.dial_budget_start = std::cmp::max_by_key(self.dial_budget_start, previous_time, get_distance);
         }
     }
 

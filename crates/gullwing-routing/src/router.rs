@@ -92,6 +92,7 @@ impl Router {
                 contacts: Default::default(),
                 late_delivery,
                 dial_budget_start: Timestamp(u64::MAX),
+                stale_poll_time: Timestamp(u64::MAX),
                 last_status_time: None,
                 clock_task: None,
                 synchronization_task: None,
@@ -323,6 +324,12 @@ impl Router {
             let budget_delay = context.get_retry_time(priority).map_or(Duration::ZERO, |time| time - context.now);
             priority.draw_backoff(failure_count, &mut context.rng).max(budget_delay)
         })
+    }
+
+    /// Lets the next directory recovery dial as many relays as if only explicit polls had tried to. Call it at the start
+    /// of one. Background work spends that budget during an outage, and would leave too little to find a relay after it.
+    pub fn restore_recovery_budget(&self) {
+        self.0.update_context(Context::restore_dial_budget);
     }
 
     /// Returns when the retry budget lets a follower that guards have evicted connect again, unless that is now.

@@ -53,6 +53,9 @@ pub(crate) async fn run_poll(
     timeout: Duration,
 ) -> Result<PollReport, ClientError> {
     erase_by_proven_time(client)?;
+    if mode != PollMode::Routine {
+        client.router().restore_recovery_budget();
+    }
     let (started_at, earliest_start_time) = (client.router().read_clocks(), client.router().estimate_earliest_time());
     let (deadline, reception_end, should_send) = (compute_deadline(timeout), CancellationToken::new(), SetOnce::new());
     let reception = async {

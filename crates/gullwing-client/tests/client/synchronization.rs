@@ -158,7 +158,6 @@ async fn recovers_the_directory_from_the_last_known_relay_or_from_a_mirror() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the poll has not found the last known relay")]
 async fn a_device_that_has_polled_throughout_an_outage_finds_the_last_known_relay_at_once() {
     for remaining_relay in (0..60).step_by(5).map(RelayIndex) {
         let (network, _alice, bob) = create_conversation();
@@ -173,6 +172,24 @@ async fn a_device_that_has_polled_throughout_an_outage_finds_the_last_known_rela
         let answer_count = bob.run_poll(PollMode::Full).await.answer_count;
         assert!(answer_count > 0, "the poll has not found the last known relay: remaining_relay={remaining_relay:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_explicit_polls_with_a_stale_directory_dial_at_most_two_other_relays_a_minute() {
+    let (network, _alice, bob) = create_conversation();
+    sleep(DAY).await;
+    network.lock().faults.is_device_offline = true;
+    bob.run_poll(PollMode::Full).await;
+    let start_index = network.lock().connections.len();
+    let poll_repeatedly = async {
+        loop {
+            bob.run_poll(PollMode::Full).await;
+        }
+    };
+    tokio::time::timeout(HOUR, poll_repeatedly).await.unwrap_err();
+    // The retry budget allows five more, to guards.
+    let dial_count = network.lock().connections.len() - start_index;
+    assert!(dial_count <= 60 * (2 + 5), "dial_count={dial_count}");
 }
 
 #[tokio::test(start_paused = true)]
