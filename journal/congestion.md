@@ -87,3 +87,21 @@ The forwarders open their sessions when the guards change, an hour before the ro
 
 500 relays on four contended cores were starved from their start, with and without these changes and those for blocked UDP. Sends had a p99 of 18 s against 16 s, in one pair of runs. With the changes the relays
 had 49,000 open files in place of 36,000, and most of that difference arose in the setup. The likely cause is that a first dial now waits for the budget and is no longer skipped. It was not traced.
+
+## Cheaper dials on a link that is nearly full
+
+Hellos, parity and TCP dials are a third to a half of a link's bytes while its queue is seconds long. The attempt was to remove them. Each cell has the percentage of successful calls in the
+five minutes of `does_not_collapse_at_70_or_90_percent_load`: three after the link is limited, and two from 90 s after a full queue. One run each, on simulated time.
+
+| Change | 70%, seed 1 | 70%, seed 2 | 90%, seed 1 | 90%, seed 2 |
+| --- | --- | --- | --- | --- |
+| None | 70, 91, 100; 66, 84 | 87, 84, 100; 64, 93 | 18, 40, 64; 53, 71 | 25, 45, 67; 60, 62 |
+| While any guard's delay is held, a send dials one guard and has no redundancy | 69, 89, 100; 86, 99 | 89, 85, 100; 70, 97 | 18, 39, 66; 45, 37 | 24, 46, 69; 60, 72 |
+| After a timeout, three of four dials of every priority are a single hello | 71, 89, 100; 74, 98 | 87, 84, 100; 70, 97 | 18, 39, 69; 62, 78 | 23, 40, 74; 50, 64 |
+| Those of followers too | 69, 91, 100; 87, 100 | 87, 84, 100; 69, 99 | 22, 44, 67; 47, 57 | 32, 43, 70; 49, 54 |
+| All three | 68, 92, 100; 90, 100 | 89, 85, 100; 70, 94 | 25, 48, 69; 73, 66 | 33, 40, 69; 48, 56 |
+
+**None was kept.** They shorten the recovery at 70%, but no run reaches 90% of the calls in every minute, and at 90% load the differences are those between seeds. Single hellos would also delay a send on a network
+that has begun to block UDP.
+
+The dials are not what keeps the queue: in one sample with hardly any, responses had two to three times their usual bytes and the clients' requests three to four times. Which fetches those are was not traced.

@@ -39,3 +39,6 @@ No fix keeps both promises. An outage looks like a departure, so each must be re
 in a row use all five spares of a list of ten. The next missing index then needs a relay that has had another, and that cannot prove an erasure, or
 a relay that is no member, which no poll asks. A longer list only raises the count.
 `repairs_after_five_successive_holders_of_one_index_have_returned` is expected to fail.
+
+The wait past four silent relays of ten stays for a similar reason. For its first seconds a silent relay looks like one whose disk has stalled, and the four may each store a fragment. Five acknowledgements
+then bind nine relays, which leaves one for repairs in place of two. Probing the substitutes first would help only if some of the four are substitutes, and would add a round trip to every other failover. It was not built.
