@@ -102,6 +102,6 @@ five minutes of `does_not_collapse_at_70_or_90_percent_load`: three after the li
 | All three | 68, 92, 100; 90, 100 | 89, 85, 100; 70, 94 | 25, 48, 69; 73, 66 | 33, 40, 69; 48, 56 |
 
 **None was kept.** They shorten the recovery at 70%, but no run reaches 90% of the calls in every minute, and at 90% load the differences are those between seeds. Single hellos would also delay a send on a network
-that has begun to block UDP.
+that has begun to block UDP. The [changes to the order of dials](bugs/fleet-message-undelivered.md), which were kept, give 70, 90, 100; 67, 94 and 87, 84, 100; 50, 88 at 70%.
 
 The dials are not what keeps the queue: in one sample with hardly any, responses had two to three times their usual bytes and the clients' requests three to four times. Which fetches those are was not traced.
