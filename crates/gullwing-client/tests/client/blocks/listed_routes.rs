@@ -191,3 +191,18 @@ async fn the_members_reach_each_other_and_a_blocked_one_gets_no_new_link_in_any_
         check_scenario(seed).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the recipient lacks")]
+async fn a_member_that_has_lost_the_report_of_a_withheld_route_is_told_again() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol, dave] = create_team(&network).await;
+    let (users, old_link) = ([&gusta, &bob, &carol, &dave], bob.get_link(None).unwrap());
+    let name = find_name(&dave, &bob).unwrap();
+    dave.block_contact(&name).and_then(|()| dave.remove_contact(&name)).unwrap();
+    block_carol(&bob, &carol);
+    retire_mailbox(&bob, "default", "new").await;
+    exchange_automatic_messages(&network, &users).await;
+    dave.add_contact("bob", &old_link).unwrap();
+    assert_delivery(&network, &users, (&dave, &bob), "text").await;
+}

@@ -128,3 +128,21 @@ async fn a_restored_member_is_not_given_the_link_of_one_that_was_removed_before_
     };
     assert_eq!([&gusta, &bob].map(has_link), [true, false]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a message from between two memberships is shown")]
+async fn an_addition_by_a_new_process_shows_no_message_from_between_two_memberships() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    poll_users(&[&bob]).await;
+    sleep(HOUR / 60).await;
+    assert_eq!(write_to_team(&carol, "after").await, 2);
+    sleep(HOUR / 60).await;
+    let gusta = gusta.copy_without_tokens(20);
+    gusta.mint_tokens(20);
+    gusta.add_group_member("team", "carol", TIMEOUT).await.unwrap();
+    accept_invitation(&carol).await;
+    poll_users(&[&gusta, &bob]).await;
+    assert!(list_team_texts(&bob).is_empty(), "a message from between two memberships is shown");
+}

@@ -249,3 +249,24 @@ async fn the_first_message_after_an_upgrade_vouches_for_the_streams_that_an_anno
     exchange_automatic_messages(&network, &[&bob, &alice]).await;
     assert_eq!(list_flagged_texts(&alice), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message of the copy has no flag")]
+async fn the_message_of_a_copy_is_flagged_for_a_member_that_lacks_the_genuine_one() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    write_to_team(&bob, "before the copy").await;
+    let copy = bob.copy_without_tokens(20);
+    copy.mint_tokens(4);
+    write_to_team(&copy, "forged").await;
+    carol.run_poll(Full).await;
+    write_to_team(&bob, "genuine").await;
+    take_envelopes(&network);
+    bob.run_recovery(&get_code(1), &RecoveryOptions::default()).await;
+    exchange_automatic_messages(&network, &[&bob, &gusta]).await;
+    write_to_team(&bob, "recovered").await;
+    carol.run_poll(Full).await;
+    let history = carol.list_history(Some("team")).unwrap();
+    let message = history.iter().find(|message| message.body == b"forged").unwrap();
+    assert!(message.may_be_forged, "the message of the copy has no flag");
+}
