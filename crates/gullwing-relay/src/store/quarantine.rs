@@ -147,10 +147,14 @@ impl State {
     /// Returns whether the slot has left the quarantine. If it was indexed, its issuer's share still includes it.
     fn restore_slot(&mut self, key @ (mailbox_tag, slot_number): SlotKey, slot: &Slot) -> bool {
         let was_indexed = mailbox_tag.is_some();
+        // A disk that remaps a bad sector returns zeros, so an empty slot shows no recovery from a recorded error.
+        let recorded_slots = &self.metadata.unreadable_slots;
+        let is_recorded = recorded_slots.len() >= MAX_RECORDED_SLOT_COUNT || recorded_slots.contains(&slot_number);
+        let is_lost = self.quarantine.unknown_slots.contains(&slot_number) && (is_recorded || !slot.is_empty());
         match slot.decode() {
             Some(SlotRecord::Fragment(fragment)) => return self.restore_fragment(slot_number, &fragment, was_indexed),
             Some(SlotRecord::Journal(record)) => self.replay_journal_record(slot_number, *record, true),
-            None if was_indexed || (self.quarantine.unknown_slots.contains(&slot_number) && !slot.is_empty()) => {
+            None if was_indexed || is_lost => {
                 self.discard_damaged_slot(slot_number, self.quarantine.slots[&key].map(|(group, _)| group));
             }
             _ => self.slots.erase_slot(slot_number),

@@ -646,6 +646,40 @@ async fn a_page_reports_a_fragment_that_was_unreadable_at_the_start() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reported_read_error_outlasts_a_restart_only_if_its_sector_is_then_remapped() {
+    const SLOT_LENGTH: u64 = 1344;
+    const HEADER_LENGTH: u64 = 64;
+    for is_remapped in [false, true] {
+        let envelopes = seal_envelopes(1, 30);
+        let (disk, store) = create_faulty_store(&envelopes).await;
+        store.initialize_intact_epoch(Epoch(0));
+        let block_offset = disk.find_shard_offset(&envelopes[15]) / BLOCK_LENGTH * BLOCK_LENGTH;
+        let has_loss = async |store: &SlotStore| {
+            for _ in 0..3 {
+                read_mailbox(store, &envelopes[0].address);
+                run_due_maintenance(store, GENESIS.parameters.calendar.get_put_cutoff(EPOCH)).await.unwrap();
+            }
+            read_mailbox(store, &envelopes[0].address).has_unrepaired_loss
+        };
+        assert!(!has_loss(&store).await);
+        disk.set_bad_fragment(&envelopes[15]);
+        assert!(has_loss(&store).await);
+        drop(store);
+        let store = disk.open_store().await.unwrap();
+        assert!(has_loss(&store).await);
+
+        let [first_index, last_index] =
+            [block_offset, block_offset + BLOCK_LENGTH - 1].map(|offset| (offset - HEADER_LENGTH) / SLOT_LENGTH);
+        for index in (first_index..=last_index).filter(|_| is_remapped) {
+            let file = disk.inner.open_file(SLOT_FILE_NAME).unwrap();
+            file.write_all_at(&[0; SLOT_LENGTH as usize], HEADER_LENGTH + index * SLOT_LENGTH).unwrap();
+        }
+        disk.clear_rule();
+        assert_eq!(has_loss(&store).await, is_remapped);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slot_that_was_unreadable_at_the_start_affects_no_epoch_that_opens_later() {
     let (mut cluster, envelopes) = crate::cluster::Cluster::start_with_envelopes(1).await;
     let disk = cluster.stop_relay(0);
