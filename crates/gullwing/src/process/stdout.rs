@@ -4,14 +4,18 @@ use std::io;
 use std::os::fd::AsRawFd as _;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FileType, fstat, stat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, stat};
 
 /// For how long a pipe's reader is awaited. One that keeps the pipe open may read only after this process has exited.
 const READER_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL_MS: libc::c_int = 5;
 
-/// Fails if stdout is `/dev/null`, which the Rust runtime also opens in place of a closed stdout.
+/// Fails if stdout is `/dev/null`, which the Rust runtime also opens in place of a closed stdout, or if it is read-only.
+/// The standard library reports no failed write to that.
 pub(crate) fn check_stdout_is_kept() -> io::Result<()> {
+    if !fcntl_getfl(io::stdout())?.intersects(OFlags::WRONLY | OFlags::RDWR) {
+        return Err(io::Error::other("stdout is not open for writing"));
+    }
     let status = fstat(io::stdout())?;
     let is_device = FileType::from_raw_mode(status.st_mode) == FileType::CharacterDevice;
     match is_device && stat("/dev/null").is_ok_and(|null_status| null_status.st_rdev == status.st_rdev) {

@@ -149,6 +149,8 @@ fn creates_no_recovery_code_that_nobody_can_read() {
         assert_error(&build_shell(script).output().unwrap(), "stdout is closed or /dev/null");
         assert!(!has_code(), "script={script}");
     }
+    assert_error(&build_shell(r#""$0" "$@" 1<"$0""#).output().unwrap(), "stdout is not open for writing");
+    assert!(!has_code());
     // The reader exits after the write has succeeded.
     let (reader, writer) = std::io::pipe().unwrap();
     let mut process = alice.build_command(&["recovery", "create"]).stdout(writer).spawn().unwrap();
@@ -159,4 +161,14 @@ fn creates_no_recovery_code_that_nobody_can_read() {
     assert_eq!((process.wait().unwrap().code(), has_code()), (Some(1), false));
     alice.run_command(&["recovery", "create"]);
     assert!(has_code());
+}
+
+/// A row of `docs/known-issues.md`. A file size limit of zero fails every write, as a full disk does.
+#[test]
+#[should_panic(expected = "disk of the data directory is full")]
+fn reads_the_history_on_a_full_disk_while_no_process_has_the_store_open() {
+    let network = TestNetwork::start(&[]);
+    let (history, mut shell) = (network.create_client("alice").build_command(&["history"]), Command::new("sh"));
+    shell.args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$0" "$@""#]).arg(history.get_program());
+    parse_records(&shell.args(history.get_args()).env("GULLWING_PASSPHRASE", PASSPHRASE).output().unwrap(), 0);
 }
