@@ -15,3 +15,5 @@
 - Wrong guesses: an epoch that opens during the poll, the deferred fetch, and the day's changes. On two cores, at least 28 polls of each build right after the kill all exited with 0.
 - Open: The warning says "too few relays answered" for this cause too. With epochs of 4 s, a client that polled every 5 s also got exit code 3 from about 35 s after the kill, in both builds.
   That was not traced. With longer epochs, the overdue directory makes polls incomplete before then.
+
+At a load average of 360 Carol's poll exited with 3, and named this cause: the other clients' setup had followed her first poll, and outlasted the retention. Her poll is now the last step before the outage.

@@ -195,13 +195,13 @@ fn messages_flow_without_validators_and_issuer_and_no_relay_loses_its_claim_wind
     let mut committee = TestCommittee::start("4");
     let network = &mut committee.network;
     let carol = network.create_client_with_options("carol", &[]);
-    // A mailbox starts at epoch 0, which expires 32 s after the calendar's origin, however long the setup takes. While
-    // no directory certifies the expiry of an unread address, polls are incomplete. Bob has one, and Carol has none.
-    wait_until("Carol has read her past addresses", || carol.get_output(&["receive"]).status.success());
     let (alice, bob) = network.create_contacts();
     alice.add_contact(&carol);
     // A save during the outage needs a certified time from before it.
     wait_until("Alice has a current directory", || alice.get_output(&["receive"]).status.success());
+    // A mailbox starts at epoch 0, which expires 32 s after the calendar's origin, however long the setup takes. While
+    // no directory certifies the expiry of an unread address, polls are incomplete. Bob has one, and Carol has none.
+    wait_until("Carol has read her past addresses", || carol.get_output(&["receive"]).status.success());
     let control_plane = [committee.ids.clone(), network.list_ids(Role::Issuer)].concat();
     network.kill_nodes(&control_plane);
     let (last_key_epoch, parameters) = (network.get_epoch(), &network.genesis.parameters);

@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
+use gullwing::provision::Role;
 use gullwing_client::PollMode;
 use serde_json::{Value, json};
 
@@ -113,14 +114,19 @@ fn warns_before_a_voucher_is_exhausted_and_keeps_the_message_that_it_cannot_pay_
 
 #[test]
 fn keeps_the_proxy_without_a_configuration_file_in_the_library_and_in_a_backup() {
-    let (network, proxy) = (TestNetwork::start(&[]), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (mut network, proxy) = (TestNetwork::start(&[]), TcpListener::bind("127.0.0.1:0").unwrap());
+    // Relays count the validators' probes as clients.
+    let validators = network.list_ids(Role::Validator);
+    network.kill_nodes(&validators);
+    let probe_count = network.sum_relay_metric("datagram_connections_total");
     let alice = network.create_client_with_options("alice", &["--socks5", &proxy.local_addr().unwrap().to_string()]);
     std::fs::write(alice.data_directory.join("config.toml"), "").unwrap();
     for client in [&alice, &restore_copy(&network, &alice)] {
         assert_error(&client.get_output(&["receive", "--timeout", "2"]), "no relay answered");
     }
     let report = alice.use_library(async |client| client.poll(PollMode::Full, Duration::from_secs(2)).await.unwrap());
-    assert_eq!((report.answer_count, network.sum_relay_metric("datagram_connections_total")), (0, 0));
+    assert_eq!((report.answer_count, network.sum_relay_metric("datagram_connections_total")), (0, probe_count));
+    network.restart_nodes(&validators);
     alice.run_command(&["proxy", "clear"]);
     alice.run_command(&["receive"]);
 }
