@@ -60,3 +60,10 @@ fn a_follower_stays_within_its_byte_budget_and_dials_rarely_in_an_outage() {
     assert!(report.total_bytes <= 1_690_000, "{report:?}");
     assert!(report.connections_per_minute.values().all(|&rate| rate <= 6.0), "{report:?}");
 }
+
+#[test]
+#[should_panic(expected = "the follower exceeds 1,350,000 bytes")]
+fn a_follower_with_halves_stays_within_the_byte_budget_of_one_guard() {
+    let report = measure_follower(&parse_options("--without-cover"), 1).unwrap();
+    assert!(report.total_bytes <= 1_350_000, "the follower exceeds 1,350,000 bytes: {report:?}");
+}

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gullwing_client::PollMode;
-use gullwing_protocol::directory::DirectoryView;
+use gullwing_protocol::directory::{DirectoryView, RelayIndex};
 use gullwing_protocol::placement::compute_placement_group;
 use gullwing_protocol::time::Epoch;
 use gullwing_testnet::network::{Machine, Packet, Route, Transit};
 use gullwing_transport::cell::{Cell, CircuitTag};
 use gullwing_transport::link::LinkProtocol;
+use itertools::Itertools as _;
 use parking_lot::Mutex;
 use rand::RngExt as _;
 use tokio::time::{Instant, sleep};
@@ -100,20 +101,27 @@ fn an_empty_poll_takes_four_cells_beyond_the_middle() {
     });
 }
 
+async fn poll_past_two_holders(mut fixture: Fixture, max_duration_ms: u64) {
+    let holders = prepare_routine_polls(&fixture).await;
+    fixture.save_text("text", TIMEOUT).await;
+    let honest = holders[fixture.world.fork_rng().random_range(0..3)];
+    record_cells(&fixture, move |route, cell| {
+        get_storage_tag(cell).is_some() && holders.contains(&route.source) && route.source != honest
+    });
+    assert_eq!(count_deliveries(&fixture, max_duration_ms).await, 1);
+}
+
 #[test]
 fn one_poll_delivers_although_two_holders_drop_every_chain_and_response() {
-    let poll_past_two_holders = async |mut fixture: Fixture, max_duration_ms| {
-        let holders = prepare_routine_polls(&fixture).await;
-        fixture.save_text("text", TIMEOUT).await;
-        let honest = holders[fixture.world.fork_rng().random_range(0..3)];
-        record_cells(&fixture, move |route, cell| {
-            get_storage_tag(cell).is_some() && holders.contains(&route.source) && route.source != honest
-        });
-        assert_eq!(count_deliveries(&fixture, max_duration_ms).await, 1);
-    };
     run_without_halves(async |fixture| poll_past_two_holders(fixture, 3000).await);
     // A message of the second half takes a connection and two fetches, which each wait for those holders.
     run_all_seeds(async |fixture| poll_past_two_holders(fixture, 500 + 2 * 3000).await);
+}
+
+#[test]
+#[should_panic(expected = "failed_seeds=")]
+fn a_poll_with_halves_delivers_past_two_dropping_holders_within_three_seconds() {
+    run_all_seeds(async |fixture| poll_past_two_holders(fixture, 3000).await);
 }
 
 #[test]
@@ -137,23 +145,36 @@ fn a_holder_that_drops_chains_moves_the_circuit_to_no_other_middle_or_guard() {
     });
 }
 
+/// Returns the guards of a delivery during which the first holder drops chains and responds late.
+async fn list_guards_with_late_holder(mut fixture: Fixture) -> BTreeSet<Machine> {
+    let liar = prepare_routine_polls(&fixture).await[0];
+    assert_eq!(count_deliveries(&fixture, 2000).await, 0);
+    fixture.save_text("text", TIMEOUT).await;
+    sleep(POLL_INTERVAL).await;
+    let log = record_cells(&fixture, move |route, cell| route.source == liar && is_chain_cell(cell));
+    let delay = Duration::from_millis(fixture.world.fork_rng().random_range(130..165));
+    fixture.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
+        transit.delay += delay * u32::from(route.source == liar && !packet.list_frames().is_empty());
+    });
+    assert_eq!(count_deliveries(&fixture, 4000).await, 1);
+    BTreeSet::from_iter(log.lock().iter().filter(|(route, _)| route.source == BOB).map(|(route, _)| route.destination))
+}
+
 #[test]
 fn a_holder_that_drops_a_chain_and_responds_just_before_the_notice_moves_no_circuit() {
-    run_without_halves(async |mut fixture| {
-        let liar = prepare_routine_polls(&fixture).await[0];
-        assert_eq!(count_deliveries(&fixture, 2000).await, 0);
-        fixture.save_text("text", TIMEOUT).await;
-        sleep(POLL_INTERVAL).await;
-        let log = record_cells(&fixture, move |route, cell| route.source == liar && is_chain_cell(cell));
-        let delay = Duration::from_millis(fixture.world.fork_rng().random_range(130..165));
-        fixture.world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
-            transit.delay += delay * u32::from(route.source == liar && !packet.list_frames().is_empty());
-        });
-        assert_eq!(count_deliveries(&fixture, 4000).await, 1);
-        let guards = BTreeSet::from_iter(
-            log.lock().iter().filter(|(route, _)| route.source == BOB).map(|(route, _)| route.destination),
-        );
-        assert_eq!(guards.len(), 1, "guards={guards:?}");
+    run_without_halves(async |fixture| assert_eq!(list_guards_with_late_holder(fixture).await.len(), 1));
+}
+
+#[test]
+fn a_holder_that_drops_a_chain_and_responds_just_before_the_notice_moves_no_circuit_with_halves() {
+    run_all_seeds(async |fixture| {
+        let directory = DirectoryView::from_genesis(&fixture.world.genesis);
+        let guards = list_guards_with_late_holder(fixture).await;
+        let get_half = |guard: &Machine| match *guard {
+            Machine::Relay(index) => directory.get_relay(RelayIndex(index)).unwrap().guard_half.0,
+            other => panic!("{other:?} is no guard"),
+        };
+        assert!(guards.iter().map(get_half).all_unique(), "guards={guards:?}");
     });
 }
 
@@ -189,26 +210,41 @@ fn a_middle_finds_the_holder_that_has_broken_a_chain() {
     });
 }
 
+/// Asserts that a delivery pays every holder, and returns its number of requests.
+async fn count_delivery_requests(fixture: Fixture, drops_conditional_requests: bool) -> usize {
+    let holders = prepare_routine_polls(&fixture).await;
+    fixture.save_text("text", TIMEOUT).await;
+    let log = record_cells(&fixture, move |route, cell| {
+        drops_conditional_requests && matches!(cell, Cell::ToChain { .. }) && !holders.contains(&route.destination)
+    });
+    assert_eq!(count_deliveries(&fixture, 2000).await, 1);
+    let log = log.lock();
+    let get_paid_holder = |(route, cell): &(Route, Cell)| {
+        matches!(cell, Cell::ToDestination { layer, .. } if layer.len() == 295).then_some(route.destination)
+    };
+    assert_eq!(BTreeSet::from_iter(log.iter().filter_map(get_paid_holder)).len(), 5);
+    log.iter().filter(|(route, cell)| route.source == BOB && matches!(cell, Cell::ToGuard { .. })).count()
+}
+
 #[test]
 fn a_delivery_takes_two_requests_and_pays_every_holder_even_if_its_conditional_requests_are_dropped() {
     for drops_conditional_requests in [false, true] {
         run_without_halves(async |fixture| {
-            let holders = prepare_routine_polls(&fixture).await;
-            fixture.save_text("text", TIMEOUT).await;
-            let log = record_cells(&fixture, move |route, cell| {
-                drops_conditional_requests
-                    && matches!(cell, Cell::ToChain { .. })
-                    && !holders.contains(&route.destination)
-            });
-            assert_eq!(count_deliveries(&fixture, 2000).await, 1);
-            let log = log.lock();
-            let is_request =
-                |(route, cell): &&(Route, Cell)| route.source == BOB && matches!(cell, Cell::ToGuard { .. });
-            assert_eq!(log.iter().filter(is_request).count(), 2 + usize::from(drops_conditional_requests));
-            let get_paid_holder = |(route, cell): &(Route, Cell)| {
-                matches!(cell, Cell::ToDestination { layer, .. } if layer.len() == 295).then_some(route.destination)
-            };
-            assert_eq!(BTreeSet::from_iter(log.iter().filter_map(get_paid_holder)).len(), 5);
+            let request_count = count_delivery_requests(fixture, drops_conditional_requests).await;
+            assert_eq!(request_count, 2 + usize::from(drops_conditional_requests));
         });
     }
+}
+
+#[test]
+fn a_delivery_with_halves_pays_every_holder_even_if_its_conditional_requests_are_dropped() {
+    for drops_conditional_requests in [false, true] {
+        run_all_seeds(async |fixture| _ = count_delivery_requests(fixture, drops_conditional_requests).await);
+    }
+}
+
+#[test]
+#[should_panic(expected = "failed_seeds=")]
+fn a_delivery_with_halves_takes_two_requests() {
+    run_all_seeds(async |fixture| assert_eq!(count_delivery_requests(fixture, false).await, 2));
 }

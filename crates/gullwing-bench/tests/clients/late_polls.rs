@@ -84,13 +84,9 @@ fn find_device(route: Route) -> Option<(u32, Machine)> {
     }
 }
 
-/// Returns a network in which the devices have their connections and their waiting messages. Each poll is a single fetch,
-/// as around the rollover.
-async fn start_world() -> (World, Vec<Client>) {
-    start_world_with_halves(false).await
-}
-
-async fn start_world_with_halves(has_guard_halves: bool) -> (World, Vec<Client>) {
+/// Returns a network in which the devices have their connections and their waiting messages. Without
+/// `has_guard_halves`, each poll is a single fetch, as around the rollover.
+async fn start_world(has_guard_halves: bool) -> (World, Vec<Client>) {
     let parameters = Parameters { group_count: 36, ..Parameters::new(Calendar::new(Timestamp(DAY_MS), DAY_MS)) };
     let mut plan = WorldPlan::new(1, parameters, RELAY_COUNT, DEVICE_COUNT + 1);
     (plan.routing_options.mean_cover_interval, plan.has_guard_halves) = (None, has_guard_halves);
@@ -181,9 +177,9 @@ fn count_packets(world: &World) -> Arc<Mutex<PollCost>> {
 }
 
 /// Returns the cost of one poll by each device, which must deliver every message.
-fn measure_polls(lateness: Lateness) -> PollCost {
+fn measure_polls(has_guard_halves: bool, lateness: Lateness) -> PollCost {
     run_simulation(1, async {
-        let (mut world, devices) = start_world().await;
+        let (mut world, devices) = start_world(has_guard_halves).await;
         add_lateness(&mut world, lateness);
         let (cost, start_time) = (count_packets(&world), Instant::now());
         let pause_host = async {
@@ -211,14 +207,16 @@ fn measure_polls(lateness: Lateness) -> PollCost {
     })
 }
 
-static USUAL_COST: LazyLock<PollCost> = LazyLock::new(|| measure_polls(Lateness::None));
+/// The cost of timely polls, indexed by `has_guard_halves`.
+static USUAL_COSTS: LazyLock<[PollCost; 2]> =
+    LazyLock::new(|| [false, true].map(|has_guard_halves| measure_polls(has_guard_halves, Lateness::None)));
 
 /// The datagrams and requests that count as 100%. They are fixed, so that cheaper timely polls move no limit.
 const REFERENCE_COUNTS: [usize; 2] = [276, 72];
 
 /// Asserts that `lateness` causes no TCP connection, and at most `max_percents` of [`REFERENCE_COUNTS`].
-fn assert_bounded_cost(lateness: Lateness, max_percents: [usize; 2]) -> PollCost {
-    let cost = measure_polls(lateness);
+fn assert_bounded_cost(has_guard_halves: bool, lateness: Lateness, max_percents: [usize; 2]) -> PollCost {
+    let cost = measure_polls(has_guard_halves, lateness);
     let datagram_percent = 100 * cost.count_datagrams() / REFERENCE_COUNTS[0];
     let request_percent = 100 * cost.request_count / REFERENCE_COUNTS[1];
     assert!(
@@ -231,64 +229,145 @@ fn assert_bounded_cost(lateness: Lateness, max_percents: [usize; 2]) -> PollCost
 
 #[test]
 fn a_guard_that_is_up_to_a_second_late_causes_no_further_request_or_path() {
+    check_slightly_late_guard(false);
+}
+
+#[test]
+#[should_panic(expected = "a device has several paths")]
+fn a_guard_that_is_up_to_a_second_late_causes_no_further_request_or_path_with_halves() {
+    check_slightly_late_guard(true);
+}
+
+fn check_slightly_late_guard(has_guard_halves: bool) {
     for delay_ms in [300, 1000] {
-        let cost = assert_bounded_cost(Lateness::FirstGuard(Duration::from_millis(delay_ms)), [130, 100]);
-        assert_eq!(cost.paths.len(), DEVICE_COUNT as usize, "delay_ms={delay_ms}");
-        assert!(cost.request_count <= USUAL_COST.request_count, "delay_ms={delay_ms}");
+        let cost =
+            assert_bounded_cost(has_guard_halves, Lateness::FirstGuard(Duration::from_millis(delay_ms)), [130, 100]);
+        assert_eq!(cost.paths.len(), DEVICE_COUNT as usize, "a device has several paths: delay_ms={delay_ms}");
+        assert!(cost.request_count <= USUAL_COSTS[usize::from(has_guard_halves)].request_count, "delay_ms={delay_ms}");
     }
 }
 
 #[test]
 fn relays_that_are_45_ms_late_per_hop_cause_few_further_requests() {
-    assert_bounded_cost(Lateness::RelayHops(Duration::from_millis(45)), [145, 105]);
+    check_late_relay_requests(false);
+}
+
+#[test]
+#[should_panic(expected = "RelayHops(45ms): datagram_percent=")]
+fn relays_that_are_45_ms_late_per_hop_cause_few_further_requests_with_halves() {
+    check_late_relay_requests(true);
+}
+
+fn check_late_relay_requests(has_guard_halves: bool) {
+    assert_bounded_cost(has_guard_halves, Lateness::RelayHops(Duration::from_millis(45)), [145, 105]);
 }
 
 #[test]
 #[should_panic(expected = "late relays multiply the datagrams")]
 fn relays_that_are_45_ms_late_per_hop_cost_a_fifth_more_datagrams() {
+    check_late_relay_datagrams(false);
+}
+
+#[test]
+#[should_panic(expected = "late relays multiply the datagrams")]
+fn relays_that_are_45_ms_late_per_hop_cost_a_fifth_more_datagrams_with_halves() {
+    check_late_relay_datagrams(true);
+}
+
+fn check_late_relay_datagrams(has_guard_halves: bool) {
     let [usual_count, late_count] = [Lateness::None, Lateness::RelayHops(Duration::from_millis(45))]
-        .map(|lateness| measure_polls(lateness).count_datagrams());
+        .map(|lateness| measure_polls(has_guard_halves, lateness).count_datagrams());
     assert!(5 * late_count <= 6 * usual_count, "late relays multiply the datagrams: {usual_count} to {late_count}");
 }
 
 #[test]
 fn stalled_disks_cause_one_repeated_acknowledgement_whatever_their_delay() {
+    check_stalled_disks(false);
+}
+
+#[test]
+#[should_panic(expected = "StalledDisks(3s): datagram_percent=")]
+fn stalled_disks_cause_one_repeated_acknowledgement_whatever_their_delay_with_halves() {
+    check_stalled_disks(true);
+}
+
+fn check_stalled_disks(has_guard_halves: bool) {
     for duration_s in [3, 15] {
-        assert_bounded_cost(Lateness::StalledDisks(Duration::from_secs(duration_s)), [120, 105]);
+        assert_bounded_cost(has_guard_halves, Lateness::StalledDisks(Duration::from_secs(duration_s)), [120, 105]);
     }
 }
 
 #[test]
 fn a_later_guard_costs_one_failover_whatever_its_delay() {
+    check_guard_failover(false);
+}
+
+#[test]
+fn a_later_guard_costs_one_failover_whatever_its_delay_with_halves() {
+    check_guard_failover(true);
+}
+
+fn check_guard_failover(has_guard_halves: bool) {
     for delay_s in [3, 10] {
-        let cost = assert_bounded_cost(Lateness::FirstGuard(Duration::from_secs(delay_s)), [200, 150]);
+        let cost =
+            assert_bounded_cost(has_guard_halves, Lateness::FirstGuard(Duration::from_secs(delay_s)), [200, 150]);
         assert!(cost.max_duration < Duration::from_secs(3), "delay_s={delay_s}: {:?}", cost.max_duration);
     }
 }
 
 #[test]
 fn a_pause_of_the_host_causes_no_repetition() {
+    check_host_pause(false);
+}
+
+#[test]
+fn a_pause_of_the_host_causes_no_repetition_with_halves() {
+    check_host_pause(true);
+}
+
+fn check_host_pause(has_guard_halves: bool) {
     for duration_s in [1, 3] {
-        let cost = assert_bounded_cost(Lateness::Pause(Duration::from_secs(duration_s)), [130, 100]);
-        assert!(cost.request_count <= USUAL_COST.request_count, "duration_s={duration_s}");
+        let cost = assert_bounded_cost(has_guard_halves, Lateness::Pause(Duration::from_secs(duration_s)), [130, 100]);
+        assert!(
+            cost.request_count <= USUAL_COSTS[usize::from(has_guard_halves)].request_count,
+            "duration_s={duration_s}"
+        );
     }
 }
 
 #[test]
 fn random_queues_on_every_link_cause_no_tcp_connection() {
-    assert_bounded_cost(Lateness::RandomQueues(Duration::from_millis(120)), [360, 170]);
+    check_random_queues(false);
+}
+
+#[test]
+fn random_queues_on_every_link_cause_no_tcp_connection_with_halves() {
+    check_random_queues(true);
+}
+
+fn check_random_queues(has_guard_halves: bool) {
+    assert_bounded_cost(has_guard_halves, Lateness::RandomQueues(Duration::from_millis(120)), [360, 170]);
 }
 
 #[test]
 fn a_device_whose_guards_are_all_late_dials_few_of_them() {
-    let cost = measure_polls(Lateness::AllGuards(Duration::from_secs(3)));
+    check_all_guards_late(false);
+}
+
+#[test]
+fn a_device_whose_guards_are_all_late_dials_few_of_them_with_halves() {
+    check_all_guards_late(true);
+}
+
+fn check_all_guards_late(has_guard_halves: bool) {
+    let cost = measure_polls(has_guard_halves, Lateness::AllGuards(Duration::from_secs(3)));
     assert!(cost.tcp_link_ids.len() <= 2 * DEVICE_COUNT as usize, "tcp_link_count={}", cost.tcp_link_ids.len());
 }
 
 /// Returns the sorted durations until a delivery, with 1% loss and up to 20 ms of jitter on every link.
 fn measure_lossy_deliveries(round_count: usize, has_guard_halves: bool) -> Vec<Duration> {
     run_simulation(1, async {
-        let (mut world, devices) = start_world_with_halves(has_guard_halves).await;
+        let (mut world, devices) = start_world(has_guard_halves).await;
         let (sender, durations) = (world.get_client(DEVICE_COUNT).unwrap(), Arc::<Mutex<Vec<Duration>>>::default());
         join_all(devices.iter().map(poll_mailbox)).await;
         let mut rng = world.fork_rng();
@@ -323,6 +402,12 @@ fn delivers_99_percent_within_one_and_a_half_seconds_despite_loss() {
 }
 
 #[test]
+#[should_panic(expected = "percentiles=")]
+fn delivers_99_percent_within_one_and_a_half_seconds_despite_loss_with_halves() {
+    assert_lossy_deliveries(true, Duration::from_millis(1500));
+}
+
+#[test]
 fn a_second_fetch_adds_under_half_a_second_despite_loss() {
     assert_lossy_deliveries(true, Duration::from_millis(2000));
 }
@@ -338,8 +423,17 @@ fn assert_lossy_deliveries(has_guard_halves: bool, max_p99: Duration) {
 
 #[test]
 fn a_retransmitted_request_that_is_lost_behind_the_guard_is_repeated_after_one_timeout() {
+    check_lost_retransmission(false);
+}
+
+#[test]
+fn a_retransmitted_request_that_is_lost_behind_the_guard_is_repeated_after_one_timeout_with_halves() {
+    check_lost_retransmission(true);
+}
+
+fn check_lost_retransmission(has_guard_halves: bool) {
     run_simulation(1, async {
-        let (world, devices) = start_world().await;
+        let (world, devices) = start_world(has_guard_halves).await;
         let (device_index, mut cell_times) = (DEVICE_COUNT - 1, Vec::new());
         let retry_delay = Arc::<Mutex<Option<Duration>>>::default();
         let tap_delay = Arc::clone(&retry_delay);
@@ -366,8 +460,17 @@ fn a_retransmitted_request_that_is_lost_behind_the_guard_is_repeated_after_one_t
 
 #[test]
 fn a_device_that_polls_often_leaves_tcp_once_datagrams_arrive_again() {
+    check_return_from_tcp(false);
+}
+
+#[test]
+fn a_device_that_polls_often_leaves_tcp_once_datagrams_arrive_again_with_halves() {
+    check_return_from_tcp(true);
+}
+
+fn check_return_from_tcp(has_guard_halves: bool) {
     run_simulation(1, async {
-        let (world, devices) = start_world().await;
+        let (world, devices) = start_world(has_guard_halves).await;
         let end_time = Instant::now() + Duration::from_secs(5);
         world.network.add_tap(move |route: Route, packet: Packet<'_>, transit: &mut Transit| {
             if matches!(packet, Packet::Datagram { .. }) && find_device(route).is_some() && Instant::now() < end_time {

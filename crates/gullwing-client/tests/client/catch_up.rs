@@ -258,12 +258,12 @@ async fn check_mailbox_separation(has_gaps: bool, seed: u64) {
     let addresses = std::mem::take(&mut network.lock().nodes.storage.fetched_addresses);
     assert!(addresses.values().all(|addresses| addresses.len() == 1), "seed={seed}");
     let contacts = observations.iter().flat_map(|observation| {
-        observation.destinations.iter().map(|destination| match destination {
-            Destination::Relay(relay) => (observation.middle, &addresses[relay]),
+        observation.destinations.iter().flat_map(|destination| match destination {
+            Destination::Relay(relay) => [observation.middle, *relay].map(|contact| (contact, &addresses[relay])),
             other => panic!("a poll has asked {other:?}"),
         })
     });
-    assert!(contacts.collect::<BTreeSet<_>>().iter().map(|(middle, _)| middle).all_unique(), "seed={seed}");
+    assert!(contacts.collect::<BTreeSet<_>>().iter().map(|(relay, _)| relay).all_unique(), "seed={seed}");
     let report = bob.run_poll(Full).await;
     assert!(report.is_complete, "seed={seed}");
     // A mailbox whose holders are deferred is read last.

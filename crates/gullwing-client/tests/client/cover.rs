@@ -1,6 +1,6 @@
 //! The defences against a guard that two correspondents share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gullwing_client::PollMode::{Full, Routine};
 use gullwing_client::routing::RoutingOptions;
@@ -36,8 +36,18 @@ async fn fetches_each_cover_envelope_once_across_restarts_and_reports_none() {
 
 #[tokio::test(start_paused = true)]
 async fn real_envelopes_replace_cover_envelopes() {
+    check_cover_replacement(TestNetwork::without_halves).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "messages change the number of envelopes")]
+async fn real_envelopes_replace_cover_envelopes_with_halves() {
+    check_cover_replacement(TestNetwork::new).await;
+}
+
+async fn check_cover_replacement(create_network: fn() -> TestNetwork) {
     for message_count in [0, 3] {
-        let (network, alice, bob) = create_conversation_on(TestNetwork::without_halves());
+        let (network, alice, bob) = create_conversation_on(create_network());
         network.lock().nodes.storage.serves_cover = true;
         for _ in 0..message_count {
             // Both kinds of acknowledgement must then be repeated with an authorization.
@@ -45,7 +55,7 @@ async fn real_envelopes_replace_cover_envelopes() {
         }
         sleep(11 * HOUR).await;
         assert_eq!(bob.receive_texts(Routine).await.len(), message_count);
-        assert_eq!(take_cover_count(&network) + message_count, 8);
+        assert_eq!(take_cover_count(&network) + message_count, 8, "messages change the number of envelopes");
     }
 }
 
@@ -128,6 +138,46 @@ async fn withheld_responses_cause_the_same_fetches_for_cover_as_for_a_message() 
     assert_eq!(fetch_counts, [(9, 2); 2]);
 }
 
+/// Returns the number of destinations of each request, by guard, of a poll from which three holders' responses are withheld.
+async fn record_withheld_poll(seed: u64, has_message: bool) -> BTreeMap<RelayIndex, Vec<usize>> {
+    let network = TestNetwork::new();
+    let (alice, bob) = (User::new(&network, 1), User::new(&network, seed));
+    alice.add_contact("bob", &bob.get_link(None).unwrap()).unwrap();
+    network.lock().nodes.storage.serves_cover = true;
+    network.set_silent_relays(&alice.save_text("bob", "hello").await[2..]);
+    network.lock().nodes.fragments.retain(|_, _| has_message);
+    sleep(11 * HOUR).await;
+    network.lock().nodes.observations.clear();
+    bob.run_poll(Routine).await;
+    let mut requests = BTreeMap::<_, Vec<_>>::new();
+    for observation in &network.lock().nodes.observations {
+        requests.entry(observation.guard).or_default().push(observation.destinations.len());
+    }
+    requests
+}
+
+#[tokio::test(start_paused = true)]
+async fn withheld_responses_cause_the_same_fetches_at_each_guard_unless_a_message_adds_a_guard() {
+    let mut compared_count = 0;
+    for seed in 2..22 {
+        let (cover, message) = (record_withheld_poll(seed, false).await, record_withheld_poll(seed, true).await);
+        if message.len() <= cover.len() {
+            assert_eq!(cover, message, "seed={seed}");
+            compared_count += 1;
+        }
+    }
+    assert!(compared_count >= 10, "compared_count={compared_count}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a guard distinguishes cover from a message")]
+async fn withheld_responses_cause_the_same_fetches_at_each_guard_for_cover_as_for_a_message() {
+    for seed in 2..22 {
+        let (cover, message) = (record_withheld_poll(seed, false).await, record_withheld_poll(seed, true).await);
+        assert!(cover == message, "a guard distinguishes cover from a message: seed={seed}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_fallback_does_not_request_the_cover_pushes_again() {
     let (network, alice, bob) = create_conversation();
@@ -142,9 +192,19 @@ async fn a_fallback_does_not_request_the_cover_pushes_again() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the next poll tells cover from a message")]
 async fn the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message() {
+    check_poll_after_withheld_responses(TestNetwork::without_halves).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the next poll tells cover from a message")]
+async fn the_poll_after_withheld_responses_is_the_same_for_cover_as_for_a_message_with_halves() {
+    check_poll_after_withheld_responses(TestNetwork::new).await;
+}
+
+async fn check_poll_after_withheld_responses(create_network: fn() -> TestNetwork) {
     let mut fetch_counts = Vec::new();
     for has_message in [false, true] {
-        let (network, alice, bob) = create_conversation_on(TestNetwork::without_halves());
+        let (network, alice, bob) = create_conversation_on(create_network());
         network.lock().nodes.storage.serves_cover = !has_message;
         network.set_silent_relays(&alice.save_text("bob", "hello").await[2..]);
         network.lock().nodes.fragments.retain(|_, _| has_message);

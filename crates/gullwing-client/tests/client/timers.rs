@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use gullwing_client::PollMode::Full;
 use gullwing_client::{
-    Client, ClientError, ClientOptions, Notice, RecipientReport, RecoveryOptions, SendOptions, SendStatus,
+    Client, ClientError, ClientOptions, Event, Notice, RecipientReport, RecoveryOptions, SendOptions, SendStatus,
 };
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::consent::{exchange_messages, restore_backup};
@@ -175,7 +176,18 @@ async fn the_timer_of_a_group_starts_once_no_copy_is_pending() {
             carol.mint_tokens(10);
             poll_users(&[&gusta]).await;
             // The timer can end while the poll waits to acknowledge the message.
-            assert_eq!(carol.receive_texts(Full).await, ["secret"]);
+            let (sender, mut deliveries) = mpsc::unbounded_channel();
+            carol.set_event_handler(move |event| {
+                if matches!(event, Event::Delivered(_)) {
+                    let _ = sender.send(());
+                }
+            });
+            let list_texts_at_delivery = async {
+                timeout(HOUR, deliveries.recv()).await.unwrap();
+                list_team_texts(&carol)
+            };
+            let (texts, team_texts) = tokio::join!(carol.receive_texts(Full), list_texts_at_delivery);
+            assert_eq!([texts, team_texts], [["secret"]; 2]);
             sleep(Duration::from_secs(60)).await;
         }
         assert_eq!(list_texts(&gusta), [""; 0], "is_withdrawn={is_withdrawn}");

@@ -242,15 +242,29 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_member_causes_few_full_polls_and_pushes_in_a_day() {
+        assert_few_full_polls(&[7]).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "false hints widened routine polls")]
+    async fn two_colluding_members_cause_few_full_polls_and_pushes_in_a_day() {
+        assert_few_full_polls(&[7, 8]).await;
+    }
+
+    /// Lets `senders` alternate their hints for a day.
+    async fn assert_few_full_polls(senders: &[u32]) {
         let (table, mut rng, interval) = (HintTable::default(), StdRng::seed_from_u64(0), Duration::from_secs(30));
         let (mut new_count, mut push_count) = (0, 0);
-        for _ in 0..2880 {
-            add_random_hint(&table, 7, &mut rng);
+        for &sender in senders.iter().cycle().take(2880) {
+            add_random_hint(&table, sender, &mut rng);
             sleep(interval).await;
             new_count += usize::from(get_status(&table).age.is_some_and(|age| age <= interval));
             push_count += table.take_new_mailboxes().len();
         }
-        assert!(new_count <= 40 && push_count <= 20, "new_count={new_count}, push_count={push_count}");
+        assert!(
+            new_count <= 40 && push_count <= 20,
+            "false hints widened routine polls: new_count={new_count}, push_count={push_count}"
+        );
     }
 
     #[tokio::test(start_paused = true)]

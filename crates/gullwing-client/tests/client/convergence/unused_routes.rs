@@ -58,6 +58,15 @@ async fn a_contact_that_is_restored_to_before_a_move_reaches_the_new_mailbox() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the message went to an unused route")]
+async fn a_contact_that_is_restored_to_before_a_move_reaches_the_new_mailbox_within_an_hour() {
+    let (network, backup, _lost_device, bob) = create_moved_contacts().await;
+    let alice = backup.restore_identity(21);
+    alice.confirm_contact_list().unwrap();
+    assert_delivery(&network, &alice, &bob).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_moved_contact_that_is_silent_and_unblocked_is_sent_the_route_again() {
     let (network, _backup, alice, bob) = create_moved_contacts().await;
     for _ in 0..2 {

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{build_file, count_records, get_last_message, save_file};
 use crate::absences::{exchange_messages, refill_tokens, skip_days};
+use crate::groups::create_team;
 use crate::indexes::observed_store::ObservedStore;
 use crate::moves::{Envelope, take_envelopes};
 use crate::network::{HOUR, TestNetwork};
@@ -271,6 +272,41 @@ async fn erased_chunks_are_repeated_without_a_resend() {
         assert!(bob.read_file(id).is_ok_and(|content| content == file.content), "the file needs a resend: {context}");
         assert_eq!(query_delivery(&network, [&alice, &bob], id).await, DeliveryState::Confirmed, "{context}");
     }
+}
+
+/// Returns whether a group's file arrives after its recipient has restored a backup that lacks a part of it.
+async fn repeat_erased_group_file(is_sender_removed: bool) -> bool {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    let (backup, file) = (carol.copy_identity(20), build_file(4 * CHUNK_LENGTH));
+    save_file(&bob, "team", &file).await;
+    gusta.run_poll(Full).await;
+    fetch_fraction(&network, &carol, 0.5, None).await;
+    if is_sender_removed {
+        gusta.remove_group_member("team", "bob", TIMEOUT).await.unwrap();
+    }
+    let carol = backup.restore_identity(21);
+    carol.confirm_contact_list().unwrap();
+    let copies = get_last_message(&bob).copies;
+    skip_days(&network, 1).await;
+    for user in [&gusta, &bob, &carol] {
+        refill_tokens(&network, user, 140);
+    }
+    exchange_messages(&network, [&carol, &bob]).await;
+    for copy in copies {
+        // It fails for a confirmed copy, and after the removal.
+        let _result = bob.resend_message(copy.id, TIMEOUT).await;
+    }
+    exchange_messages(&network, [&bob, &carol]).await;
+    let messages = carol.list_history(None).unwrap();
+    messages.iter().any(|message| carol.read_file(message.id).is_ok_and(|content| content == file.content))
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the former member's file has not arrived")]
+async fn erased_chunks_are_repeated_after_the_removal_of_their_sender() {
+    assert!(repeat_erased_group_file(false).await, "the member's file has not arrived");
+    assert!(repeat_erased_group_file(true).await, "the former member's file has not arrived");
 }
 
 #[tokio::test(start_paused = true)]
