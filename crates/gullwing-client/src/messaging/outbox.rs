@@ -26,6 +26,8 @@ use crate::unlisted::{UnlistedMessage, list_child_ids};
 pub(crate) const OUTBOX: Table<MessageId, OutboxRecord> = Table::backed_up("outbox_v4");
 const IDS_BY_CONVERSATION: Index<ConversationId, MessageId> = Index::backed_up("outbox_by_conversation");
 const INSTRUCTION_IDS: Index<ConversationId, MessageId> = Index::backed_up("outbox_instructions");
+/// The messages that n relays have, and that stay queued only until the certified time reaches their epoch.
+const UNCERTIFIED_IDS: Table<MessageId, ()> = Table::local("outbox_uncertified_ids");
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutboxRecord {
@@ -119,6 +121,7 @@ impl OutboxRecord {
         }
         IDS_BY_CONVERSATION.remove(transaction, &self.conversation_id, &id)?;
         INSTRUCTION_IDS.remove(transaction, &self.conversation_id, &id)?;
+        UNCERTIFIED_IDS.delete(transaction, &id)?;
         OUTBOX.delete(transaction, &id).map(drop)
     }
 
@@ -148,6 +151,15 @@ pub(crate) fn list_instruction_ids(
     id: ConversationId,
 ) -> Result<Vec<MessageId>, StoreError> {
     INSTRUCTION_IDS.list(transaction, &id)
+}
+
+/// Adds the message `id` to [`UNCERTIFIED_IDS`], if it is still queued.
+pub(crate) fn record_uncertified_save(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
+    if OUTBOX.contains(transaction, &id)? { UNCERTIFIED_IDS.put(transaction, &id, &()) } else { Ok(()) }
+}
+
+pub(super) fn has_uncertified_save(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
+    UNCERTIFIED_IDS.contains(transaction, &id)
 }
 
 /// Returns the oldest epoch that the relays retain, by the corrected clock.

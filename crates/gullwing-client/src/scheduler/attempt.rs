@@ -24,7 +24,7 @@ use crate::messaging::file_sending::list_unsent_chunks;
 use crate::messaging::lifecycle::is_unchecked;
 use crate::messaging::members::{get_min_timestamp, has_ended_membership};
 use crate::messaging::moves::complete_retirements;
-use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
+use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload, record_uncertified_save};
 use crate::messaging::routes::{Hold, resolve_destination};
 use crate::messaging::sent_messages::read_saved_report;
 use crate::messaging::time_corrections::correct_times;
@@ -151,7 +151,11 @@ pub(super) async fn attempt_with_policy(
             Err(SendError::NotQueued) => continue,
             result => result?,
         };
-        Box::pin(verify_epoch_opening(client, saved.epoch)).await?;
+        let result = Box::pin(verify_epoch_opening(client, saved.epoch)).await;
+        if matches!(result, Err(SendError::UnconfirmedEpoch)) && message.parts[0].kind == MessageKind::INSTRUCTION {
+            client.store().write(|transaction| record_uncertified_save(transaction, id))?;
+        }
+        result?;
         let report = SendReport::new(id, SendStatus::Saved, Some(saved.clone()));
         if policy == OldChunkPolicy::Put {
             return Ok(Break(AttemptOutcome::Saved { report, announcement_id: None }));

@@ -154,6 +154,8 @@ async fn run_exclusive_attempt(
         let instruction = client.active_sends().join_send(instruction_id);
         match Box::pin(run_exclusive_attempt(client, instruction_id, &instruction, RetryPolicy::Send)).await {
             Ok(report) if report.status == SendStatus::Pending => break (result, None),
+            // The relays have the instruction, so it holds this message no longer.
+            Err(ClientError::Send(SendError::UnconfirmedEpoch)) => record_progress(),
             Err(error) if !is_withdrawal(&error) => break (Err(error), None),
             _ => record_progress(),
         }

@@ -6,6 +6,7 @@ use gullwing_client::PollMode::Full;
 use gullwing_client::SendStatus;
 use tokio::time::{sleep, timeout};
 
+use crate::groups::{create_team, list_team_texts, poll_users, write_to_team};
 use crate::network::{DAY, HOUR, TestNetwork};
 use crate::user::{TIMEOUT, User, create_conversation};
 
@@ -90,6 +91,23 @@ async fn an_outage_of_the_validators_leaves_a_message_pending_only_after_a_reboo
         alice.retry_outbox(TIMEOUT).await.unwrap();
         assert!(alice.list_outbox().unwrap().is_empty(), "has_rebooted={has_rebooted}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_change_that_awaits_the_validators_holds_no_later_text() {
+    let network = TestNetwork::new();
+    let [gusta, bob, carol] = create_team(&network).await;
+    gusta.suspend();
+    sleep(2 * DAY).await;
+    // This clock has no boot time.
+    let gusta = gusta.restart_with_clock_advance(Duration::ZERO);
+    gusta.remove_group_member("team", "carol", TIMEOUT).await.unwrap();
+    assert_eq!(write_to_team(&gusta, "without carol").await, 0);
+    poll_users(&[&bob, &carol]).await;
+    assert_eq!([&bob, &carol].map(list_team_texts), [vec!["without carol"], vec![]]);
+    network.publish_directory(&[]);
+    gusta.retry_outbox(TIMEOUT).await.unwrap();
+    assert!(gusta.list_outbox().unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
