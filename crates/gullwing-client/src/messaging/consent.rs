@@ -10,7 +10,7 @@ use gullwing_routing::revocations::{RevocationStatus, get_revocation_status};
 
 use super::lifecycle::is_unchecked;
 use super::members::{find_member, get_sender, is_administrator_revoked, is_party};
-use super::outbox::{OutboxRecord, Payload, get_oldest_retained_epoch, has_uncertified_save, list_instruction_ids};
+use super::outbox::{OutboxRecord, Payload, find_uncertified_epoch, get_oldest_retained_epoch, list_instruction_ids};
 use super::routes::{Destination, Hold, find_conversation, is_accepted};
 use crate::contacts::{self, ContactRecord, Conversation, RouteStatus};
 use crate::conversations::FIRST_RECOVERY_GENERATION;
@@ -131,7 +131,7 @@ pub(super) fn check_message(
     if copy.is_some() || record.is_announcement() {
         for id in list_instruction_ids(transaction, id)? {
             if UnlistedMessage::load(transaction, id)?.is_some_and(|instruction| instruction.audience.is_some())
-                && !has_uncertified_save(transaction, id)?
+                && find_uncertified_epoch(transaction, id)?.is_none()
             {
                 return Ok(Some(Hold::QueuedInstruction(id)));
             }

@@ -27,7 +27,7 @@ pub(crate) const OUTBOX: Table<MessageId, OutboxRecord> = Table::backed_up("outb
 const IDS_BY_CONVERSATION: Index<ConversationId, MessageId> = Index::backed_up("outbox_by_conversation");
 const INSTRUCTION_IDS: Index<ConversationId, MessageId> = Index::backed_up("outbox_instructions");
 /// The messages that n relays have, and that stay queued only until the certified time reaches their epoch.
-const UNCERTIFIED_IDS: Table<MessageId, ()> = Table::local("outbox_uncertified_ids");
+const UNCERTIFIED_EPOCHS: Table<MessageId, Epoch> = Table::local("outbox_uncertified_epochs");
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutboxRecord {
@@ -121,7 +121,7 @@ impl OutboxRecord {
         }
         IDS_BY_CONVERSATION.remove(transaction, &self.conversation_id, &id)?;
         INSTRUCTION_IDS.remove(transaction, &self.conversation_id, &id)?;
-        UNCERTIFIED_IDS.delete(transaction, &id)?;
+        UNCERTIFIED_EPOCHS.delete(transaction, &id)?;
         OUTBOX.delete(transaction, &id).map(drop)
     }
 
@@ -153,13 +153,20 @@ pub(crate) fn list_instruction_ids(
     INSTRUCTION_IDS.list(transaction, &id)
 }
 
-/// Adds the message `id` to [`UNCERTIFIED_IDS`], if it is still queued.
-pub(crate) fn record_uncertified_save(transaction: &mut dyn Transaction, id: MessageId) -> Result<(), StoreError> {
-    if OUTBOX.contains(transaction, &id)? { UNCERTIFIED_IDS.put(transaction, &id, &()) } else { Ok(()) }
+/// Adds the message `id` to [`UNCERTIFIED_EPOCHS`], if it is still queued.
+pub(crate) fn record_uncertified_save(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+    epoch: Epoch,
+) -> Result<(), StoreError> {
+    if OUTBOX.contains(transaction, &id)? { UNCERTIFIED_EPOCHS.put(transaction, &id, &epoch) } else { Ok(()) }
 }
 
-pub(super) fn has_uncertified_save(transaction: &mut dyn Transaction, id: MessageId) -> Result<bool, StoreError> {
-    UNCERTIFIED_IDS.contains(transaction, &id)
+pub(crate) fn find_uncertified_epoch(
+    transaction: &mut dyn Transaction,
+    id: MessageId,
+) -> Result<Option<Epoch>, StoreError> {
+    UNCERTIFIED_EPOCHS.get(transaction, &id)
 }
 
 /// Returns the oldest epoch that the relays retain, by the corrected clock.

@@ -15,7 +15,7 @@ use gullwing_protocol::token::SpendableToken;
 use itertools::Itertools as _;
 
 use super::erasure::{erase_outgoing_messages, is_clock_check_due};
-use super::future_epochs::{record_save_epoch, verify_epoch_opening};
+use super::future_epochs::{record_save_epoch, verify_earlier_save, verify_save};
 use super::maintenance::erase_removed_conversations;
 use crate::conversations::SentMessage;
 use crate::message_options::find_options_mismatch;
@@ -24,7 +24,7 @@ use crate::messaging::file_sending::list_unsent_chunks;
 use crate::messaging::lifecycle::is_unchecked;
 use crate::messaging::members::{get_min_timestamp, has_ended_membership};
 use crate::messaging::moves::complete_retirements;
-use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload, record_uncertified_save};
+use crate::messaging::outbox::{ClockReadings, OutboxRecord, Payload};
 use crate::messaging::routes::{Hold, resolve_destination};
 use crate::messaging::sent_messages::read_saved_report;
 use crate::messaging::time_corrections::correct_times;
@@ -133,6 +133,7 @@ pub(super) async fn attempt_with_policy(
         {
             return Ok(Continue(UnsentChunks { message, indexes, old_indexes }));
         }
+        Box::pin(verify_earlier_save(client, id)).await?;
         let written_at = match message.record.payload {
             Payload::Content { written_at } => written_at,
             Payload::Repeat { .. } => None,
@@ -151,11 +152,7 @@ pub(super) async fn attempt_with_policy(
             Err(SendError::NotQueued) => continue,
             result => result?,
         };
-        let result = Box::pin(verify_epoch_opening(client, saved.epoch)).await;
-        if matches!(result, Err(SendError::UnconfirmedEpoch)) && message.parts[0].kind == MessageKind::INSTRUCTION {
-            client.store().write(|transaction| record_uncertified_save(transaction, id))?;
-        }
-        result?;
+        Box::pin(verify_save(client, id, saved.epoch)).await?;
         let report = SendReport::new(id, SendStatus::Saved, Some(saved.clone()));
         if policy == OldChunkPolicy::Put {
             return Ok(Break(AttemptOutcome::Saved { report, announcement_id: None }));

@@ -7,11 +7,14 @@
 use std::time::Duration;
 
 use gullwing_protocol::directory::Direction;
+use gullwing_protocol::message::MessageId;
 use gullwing_protocol::time::Epoch;
 
 use crate::Client;
 use crate::conversations::ConversationLog;
-use crate::messaging::outbox::queue_repeat;
+use crate::messaging::outbox::{
+    find_uncertified_epoch, get_oldest_retained_epoch, queue_repeat, record_uncertified_save,
+};
 use crate::routing::CheckedTime;
 use crate::send::SendError;
 use crate::store::{StoreError, Table, Transaction};
@@ -22,8 +25,28 @@ const MAX_CERTIFICATION_WAIT: Duration = Duration::from_secs(5);
 /// The greatest epoch of a save.
 const NEWEST_SAVE_EPOCH: Table<(), Epoch> = Table::local("newest_save_epoch");
 
+/// Fails unless the message `id`, which n relays have under `epoch`, counts as saved. It then records that epoch.
+pub(super) async fn verify_save(client: &Client, id: MessageId, epoch: Epoch) -> Result<(), SendError> {
+    let result = verify_epoch_opening(client, epoch).await;
+    if matches!(result, Err(SendError::UnconfirmedEpoch)) {
+        client.store().write(|transaction| record_uncertified_save(transaction, id, epoch))?;
+    }
+    result
+}
+
+/// Fails while the relays have the message `id` under a past epoch that is not about to expire, and the current one is not
+/// certified. A new seal would cost a token, and not count as saved either.
+pub(super) async fn verify_earlier_save(client: &Client, id: MessageId) -> Result<(), SendError> {
+    let current_epoch = client.parameters().calendar.get_epoch(client.router().now());
+    let past_epochs = get_oldest_retained_epoch(client.router()) + 1..current_epoch;
+    match client.store().read(|transaction| find_uncertified_epoch(transaction, id))? {
+        Some(epoch) if past_epochs.contains(&epoch) => verify_epoch_opening(client, current_epoch).await,
+        _ => Ok(()),
+    }
+}
+
 /// Fails unless the certified time shows that `epoch` has opened.
-pub(super) async fn verify_epoch_opening(client: &Client, epoch: Epoch) -> Result<(), SendError> {
+async fn verify_epoch_opening(client: &Client, epoch: Epoch) -> Result<(), SendError> {
     if measure_time_to_opening(client, epoch)? > MAX_CERTIFICATION_WAIT {
         client.router().synchronize_through(Direction::Send).await?;
     }

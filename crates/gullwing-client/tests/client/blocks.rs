@@ -266,6 +266,34 @@ async fn a_restored_ending_of_a_removed_contact_waits_for_the_check_of_the_conta
     assert_eq!((list_members(&gusta).len(), count_records(&bob, "removed_conversations")), (0, 0));
 }
 
+/// A row of `docs/known-issues.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the administrator lacks the acceptance")]
+async fn an_offline_acceptance_outlasts_the_removal_of_the_administrators_contact() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = crate::groups::create_users(&network);
+    gusta.create_group("team", &["bob"], TIMEOUT).await.unwrap();
+    exchange_messages(&[&bob]).await;
+    network.lock().faults.is_device_offline = true;
+    bob.accept_group("team", TIMEOUT).await.unwrap();
+    bob.remove_contact("gusta").unwrap();
+    network.lock().faults.is_device_offline = false;
+    exchange_messages(&[&bob, &gusta]).await;
+    assert_eq!(list_members(&gusta), ["bob"], "the administrator lacks the acceptance");
+}
+
+/// A row of `docs/known-issues.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the member was not told")]
+async fn a_member_is_told_when_the_administrator_removes_its_contact_without_a_block() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_team(&network).await;
+    let member_state = crate::groups::get_state(&bob);
+    gusta.remove_contact("bob").unwrap();
+    exchange_messages(&[&gusta, &bob]).await;
+    assert_ne!(crate::groups::get_state(&bob), member_state, "the member was not told");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_removed_contact_that_has_recovered_leaves_nothing_in_the_outbox() {
     let network = TestNetwork::new();

@@ -94,6 +94,27 @@ async fn an_outage_of_the_validators_leaves_a_message_pending_only_after_a_reboo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_message_that_awaits_the_validators_costs_no_token_a_day() {
+    let (network, alice, bob) = create_conversation();
+    alice.suspend();
+    sleep(DAY).await;
+    // This clock has no boot time.
+    let alice = alice.restart_with_clock_advance(Duration::ZERO);
+    alice.mint_tokens(5);
+    assert_eq!(alice.send("bob", b"hello", TIMEOUT).await.unwrap().status, SendStatus::Pending);
+    let token_count = alice.count_tokens().unwrap();
+    for day in 1..=3 {
+        sleep(DAY).await;
+        alice.retry_outbox(TIMEOUT).await.unwrap();
+        assert_eq!(alice.count_tokens().unwrap(), token_count, "day={day}");
+    }
+    network.publish_directory(&[]);
+    alice.retry_outbox(TIMEOUT).await.unwrap();
+    assert!(alice.list_outbox().unwrap().is_empty());
+    assert_eq!(bob.receive_texts(Full).await, ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_group_change_that_awaits_the_validators_holds_no_later_text() {
     let network = TestNetwork::new();
     let [gusta, bob, carol] = create_team(&network).await;
