@@ -232,3 +232,26 @@ Two models that wrote none of it read the changes since f4fde224 to `docs/promis
 | The simulator excuses a damaged slot also after its detection | It concerns only a new fault. Corrected, as above |
 | Claim windows of 60 s at 3,000 relays, for 4 s | Looser, and set after missed claims. The product allows 48 hours. The fleet's "no missed claim" is with these windows |
 | The checker, the rest of the simulator, and the modified files of `tools/promise-check` | As strict or stricter |
+
+## With receive halves and certified saves
+
+A model that wrote none of them read the altered and removed lines of tests, and the changed promises, from 6d1ad785 to 6d69e10c. It ran nothing. No workload file changed.
+A further model then restored the former assertions. Those that the product misses are expected failures, with rows in the known issues.
+
+| Change | Verdict |
+| --- | --- |
+| a4a3c976: the follower's byte budget, `late_polls`, two `chains` and three `cover` tests had higher limits, or ran only without halves | **Weaker.** 3e80fe28 runs the former limits with halves. Nine tests that passed before are now expected to fail, two of them on cover |
+| a4a3c976: `check_mailbox_separation`. bc4e7d2f: the group's timer | Weaker, and restored |
+| 473bfc1a: a restored contact has 31 days for one hour, and the model excuses a former member's erased file | Weaker. Both are expected failures again |
+| 83d3d107: false hints | As strict for one liar. Two are an expected failure again |
+| 29f564dd: the outage test's sender polls first. 83d3d107: a rebooted sender gets `pending` without validators | **Weaker for availability, and open.** No test has a sender that has never polled |
+| bc4e7d2f: an immediate or routine catch-up may leave two holders of an envelope unpaid, with their fragments | **Weaker, and open** |
+| 06035536: after a reboot, `history` hides an expired message and erases it later. The test with a fast clock no longer requires it to be listed | **Weaker, and open** |
+| c6d9ded0: beside a follower, an erasure can be 15 s late. The app's notice of an outage has a measurement instead of a bound | **Weaker promises** |
+| 0b90fce5: three tests of files use `retry_outbox` | No test covers a daily `resend`. **Open** |
+| 438c8d73: the specified envelope compares 12 bytes of its tag, and has no link mark | **Open** |
+| a4a3c976: the test of a shared receive guard allows chance plus 0.1, and its figures come from 2 seeds | The former test is intact, and still expected to fail |
+| The app's own changes and a used invitation | `history` still omits the former, and the second joiner still cannot tell |
+| b830b8b6, 6c26c9c8, 94091cad: the storage test, `typed_content`, restored certificates, the tokens of unconfirmed chunks, unidentified parts, redials, late relays' dials, the app's wipe, the tables of `promises.md`. 93f09ca3: both checkers | Stricter. They close those rows above. The bindings' bound of 15 MB on a release build is written, but its one run timed out |
+
+Nobody has reviewed the restoration itself, or the two tests whose setup 1ae20da0 changed.

@@ -294,6 +294,24 @@ async fn a_member_is_told_when_the_administrator_removes_its_contact_without_a_b
     assert_ne!(crate::groups::get_state(&bob), member_state, "the member was not told");
 }
 
+/// A row of `docs/known-issues.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the expired removal was not repeated")]
+async fn an_expired_removal_is_repeated_after_the_removal_of_the_contact() {
+    let network = TestNetwork::new();
+    let [gusta, bob] = create_team(&network).await;
+    let member_state = crate::groups::get_state(&bob);
+    gusta.remove_group_member("team", "bob", TIMEOUT).await.unwrap();
+    gusta.remove_contact("bob").unwrap();
+    crate::absences::skip_days(&network, 10).await;
+    for _ in 0..3 {
+        [&gusta, &bob].into_iter().for_each(|user| crate::absences::refill_tokens(&network, user, 20));
+        bob.send_message("team", b"text", &Default::default(), TIMEOUT).await.ok();
+        exchange_messages(&[&gusta, &bob]).await;
+    }
+    assert_ne!(crate::groups::get_state(&bob), member_state, "the expired removal was not repeated");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_removed_contact_that_has_recovered_leaves_nothing_in_the_outbox() {
     let network = TestNetwork::new();
