@@ -254,4 +254,5 @@ A further model then restored the former assertions. Those that the product miss
 | The app's own changes and a used invitation | `history` still omits the former, and the second joiner still cannot tell |
 | b830b8b6, 6c26c9c8, 94091cad: the storage test, `typed_content`, restored certificates, the tokens of unconfirmed chunks, unidentified parts, redials, late relays' dials, the app's wipe, the tables of `promises.md`. 93f09ca3: both checkers | Stricter. They close those rows above. The bindings' bound of 15 MB on a release build is written, but its one run timed out |
 
-Nobody has reviewed the restoration itself, or the two tests whose setup 1ae20da0 changed.
+Another model read the changes from 6d69e10c to 2dde69cc, and found none weaker, including the two setups of 1ae20da0. **Three restorations are incomplete.** The group's timer reads the history
+at the delivery, and not after the poll. The late holder's test with halves also passes with a move to the other half. And any panic satisfies the two expected failures of `chains`.
