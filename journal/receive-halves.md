@@ -66,3 +66,17 @@ These are from reading the code, and were not measured separately.
 - A [hint](../docs/replication.md#hints) has no half, so both guards of a follower see when a sender has used a spare.
 - A phone that closes a TCP link after its poll shows the first guard, by that time, whether a second fetch has followed. Cover hides that as it did before.
 - A guard that fails a whole poll gets the next one undivided.
+
+## The rollover
+
+`rollover-window.toml --unshared-packets` ran three times per commit, alternately, on a quiet 32-core machine with thin link-time optimization. ca259793 has the halves and all other fixes since 6d1ad785,
+so the differences cannot be assigned to one of them. Each run saved and delivered everything, without a violation. No fleet ran.
+
+| Median (range) | 6d1ad785 | ca259793 |
+| --- | --- | --- |
+| The window's sends, p99 in ms | 424 (424–425) | 424 (424–425) |
+| Poll to delivered, p99 in ms | 1,265 (1,220–1,422) | 1,348 (1,280–1,426) |
+| Packets in the window, millions | 2.67 (2.67–2.68) | 2.62 (2.62–2.62) |
+| Relay CPU in it, s | 163 (162–163) | 165 (159–171) |
+| Device CPU in it, s | 194 (192–194) | 203 (193–210) |
+| CPU of the whole run, s | 1,173 (1,170–1,181) | 1,208 (1,206–1,247) |
