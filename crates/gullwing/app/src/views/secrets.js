@@ -105,12 +105,15 @@ export function createVoucherField({ isOptional, hint = translate("voucher.hint"
     await callMethod("app.check", { voucher }).catch(explainInvalidValue(input, "voucher.invalid"));
     return voucher;
   };
-  /** @type {(error: unknown) => never} */
-  const explainRefusal = (error) =>
-    explainErrors(input, {
+  /** @type {(error: unknown) => Promise<never>} */
+  const explainRefusal = async (error) => {
+    // No notification reports the first connection, so the stored status can precede it.
+    const status = await callMethod("status").catch(() => store.status);
+    return explainErrors(input, {
       [ErrorCode.VOUCHER_REQUIRED]: "voucher.refused",
-      [ErrorCode.NETWORK]: store.status?.is_connected ? "voucher.issuerDown" : "error.network",
+      [ErrorCode.NETWORK]: status?.is_connected ? "voucher.issuerDown" : "error.network",
     })(error);
+  };
   /**
    * Like `readValue`, and asks the issuer. It changes nothing.
    * @param {boolean} isForLink Whether strangers will be able to spend it.
