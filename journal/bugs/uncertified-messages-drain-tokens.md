@@ -7,3 +7,6 @@
 - **Wrong guess:** To wait for its own epoch. The certified time of a running process lags by a constant, so it reaches each epoch a day late.
 - **Cost:** Until then it does not follow a recipient that moves or recovers. It is `pending` throughout.
 - **Test:** `a_message_that_awaits_the_validators_costs_no_token_a_day`.
+
+A further tester (a model) found that this held a later confirmation or announcement too, because those are merged into one queued control message. Control messages are therefore
+still sealed daily, for at most a token per contact. Test: `an_announcement_that_awaits_the_validators_holds_no_later_one`.

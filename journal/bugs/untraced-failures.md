@@ -34,6 +34,7 @@ a less loaded machine, with the same binary.
   At 6d1ad785 those two had full disks. Each failed to log its reservation, still asked the helpers, and so was bound to an index that another relay then rebuilt. The third logged nothing. The seed passes at bc4e7d2f.
 - `concurrent-sends-stall-daemon` left 1,578 sends `pending` in one of six runs, at a load average near 100. All were saved within 52 s.
 - Seed 3 of the congestion test at 50% load fell from 99% to 89% of its calls. e7134196 restored it, but the commit that lowered it was not found.
+- A daemon that repeated explicit polls against rejected ports made about 280 TCP dials in the minute after its directory became stale, at 6d69e10c and 2dde69cc. A tester (a model) saw that once each, with epochs of 20 minutes.
 
 These leads come from reading, and nobody has run them:
 

@@ -133,7 +133,10 @@ pub(super) async fn attempt_with_policy(
         {
             return Ok(Continue(UnsentChunks { message, indexes, old_indexes }));
         }
-        Box::pin(verify_earlier_save(client, id)).await?;
+        // Later requests are merged into a queued control message, so the relays may have only an earlier form of it.
+        if !matches!(message.record.payload, Payload::Control { .. }) {
+            Box::pin(verify_earlier_save(client, id)).await?;
+        }
         let written_at = match message.record.payload {
             Payload::Content { written_at } => written_at,
             Payload::Repeat { .. } => None,

@@ -115,6 +115,24 @@ async fn a_message_that_awaits_the_validators_costs_no_token_a_day() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_announcement_that_awaits_the_validators_holds_no_later_one() {
+    let (_network, alice, bob) = crate::user::create_mutual_contacts();
+    alice.suspend();
+    sleep(DAY).await;
+    // This clock has no boot time.
+    let alice = alice.restart_with_clock_advance(Duration::ZERO);
+    alice.mint_tokens(10);
+    for name in ["second", "third"] {
+        let link = alice.create_mailbox(name).unwrap();
+        alice.move_contact("bob", name).unwrap();
+        alice.send_move_notices(TIMEOUT).await.unwrap();
+        bob.run_poll(Full).await;
+        assert!(crate::moves::writes_to(&bob, "alice", &link), "mailbox={name}");
+        sleep(DAY).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_group_change_that_awaits_the_validators_holds_no_later_text() {
     let network = TestNetwork::new();
     let [gusta, bob, carol] = create_team(&network).await;
