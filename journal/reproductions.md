@@ -58,3 +58,9 @@ refused. The check is right: the owner has written to that name as one identity,
 
 A model developer adapted the script. It requires the refusal, runs `contact add NAME LINK --mailbox tips` as the error says, and then checks that the stranger gets only the
 reply, from `tips` and without a timer. It holds, also with `--control`. Another model read the adaptation and found it as strict. That choice also names the stranger, which then gets confirmations.
+
+## A script that certified saves break
+
+At 2dde69cc, 56 of the 57 scripts for the worst bugs, clocks and polls hold. `rollover/validator-outage-forgets-slow-clock` gets `pending` after midnight, and expects `saved`. By reading, it advances
+every calendar by two hours but not the boot clock, so the certified time stays before midnight, as after a reboot. It is not adapted. On simulated time,
+`a_save_during_an_outage_of_the_validators_keeps_the_known_lag_of_the_clock` covers its case and passes.
